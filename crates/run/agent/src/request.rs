@@ -265,7 +265,7 @@ macro_rules! arguments {
 /// The bytes that a run has on a machine's disk, and may still write there.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DiskUse {
-    /// The record, the evidence and the logs, and a local run's nodes' disks.
+    /// The record, the evidence, the logs and the nodes' disks.
     pub run: u64,
     pub record: u64,
     pub room: u64,

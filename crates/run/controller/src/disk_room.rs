@@ -1,6 +1,6 @@
-//! Keeps a run within its machines' disks: an estimate before it begins, and a measurement during its load.
+//! Keeps a run within its machines' disks during its load.
 //!
-//! A full disk leaves a gap in the record, and nothing after a gap is checked. The estimate can't know how large a store's
+//! A full disk leaves a gap in the record, or stops the store. The [estimate](crate::disk_needs) can't know how large a store's
 //! replies are or what else fills the disk, so the load is ended while there is still room to finish.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,10 @@ use agent::DiskUse;
 use anyhow::Result;
 use coordination::MachineName;
 use futures::future::join_all;
-use history::GroupModel;
 use plan::{ByteSize, Plan};
 use results::Phase;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Mode;
 use crate::placement::tester_machines;
 use crate::run::Run;
 
@@ -30,32 +28,6 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// Between two measurements, a run is assumed to write no faster than this.
 const MAX_BYTES_PER_S: u64 = 200 << 20;
-
-/// The bytes that a machine needs for the record, estimated from the plan's model and rate.
-pub(crate) fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
-    let Plan { workload, tester, .. } = plan;
-    let payload =
-        if tester.keep_payloads { workload.value_sizes().most.min(plan::ValueSize::LARGE) / 2 } else { 0 };
-    let operations = u64::from(workload.mean_rate()).saturating_mul(workload.duration.as_secs());
-    let one_copy = operations.saturating_mul(bytes_per_operation(plan) + payload);
-    match mode {
-        Mode::Local => one_copy.saturating_mul(tester.copies.into()),
-        Mode::Fleet if hosts_nodes => 0,
-        // Any of the tester's machines may host the leading controller, which collects one whole copy.
-        Mode::Fleet => one_copy,
-    }
-}
-
-/// An upper estimate of one operation's size on disk, in each copy of the record and in the evidence.
-fn bytes_per_operation(plan: &Plan) -> u64 {
-    match plan.workload.model.group() {
-        Some(GroupModel::Bank(_)) => 48,
-        Some(GroupModel::Watch(_) | GroupModel::Scan(_)) => 120,
-        Some(GroupModel::Transaction(_)) => 160,
-        Some(GroupModel::Log(_) | GroupModel::Set(_)) => 300,
-        _ => 24,
-    }
-}
 
 /// One machine's use of its disk, since the leader first measured it.
 struct Growth {
@@ -81,7 +53,7 @@ impl Growth {
 }
 
 impl Run {
-    /// Ends the load once one of the tester's machines has only the room that the rest of the run needs.
+    /// Ends the load once one of the run's machines has only the room that the rest of the run needs.
     pub(crate) async fn watch_disk_room(&self) -> Result<Infallible> {
         let Plan { workload, tester, .. } = &self.run_spec.plan;
         let is_loading = || self.phase() == Phase::Loading && self.state().problems.is_empty();
@@ -90,14 +62,19 @@ impl Run {
         while is_loading() {
             growths = self.measure_disks(growths).await;
             let all_copies: u64 = growths.values().map(|growth| growth.latest.record).sum();
-            let spare =
-                |growth: &Growth| growth.spare(workload.duration, all_copies / u64::from(tester.copies));
-            if let Some((machine, growth)) = growths.iter().find(|(_, growth)| spare(growth) == 0)
+            let testers = tester_machines(&self.machines.layout(), self.run_spec.mode);
+            let spare = |(machine, growth): (&MachineName, &Growth)| match testers.contains(machine) {
+                true => growth.spare(workload.duration, all_copies / u64::from(tester.copies)),
+                // A node's disk that is full already is an incident, which a fresh cluster may get over.
+                false if growth.latest.room < MIN_FREE_BYTES => u64::MAX,
+                false => growth.spare(workload.duration, 0),
+            };
+            if let Some((machine, growth)) = growths.iter().find(|&it| spare(it) == 0)
                 && is_loading()
             {
                 self.note_problem(why_ended(machine, growth)).await?;
             }
-            let least = growths.values().map(spare).min().unwrap_or_default();
+            let least = growths.iter().map(spare).min().unwrap_or_default();
             sleep(Duration::from_secs(least / MAX_BYTES_PER_S).clamp(MIN_INTERVAL, MAX_INTERVAL)).await;
         }
         std::future::pending().await
@@ -112,8 +89,8 @@ impl Run {
                 earlier.get(&machine).map_or((Instant::now(), latest), |it| (it.began, it.first));
             Some((machine, Growth { began, first, latest }))
         };
-        let machines = tester_machines(&self.machines.layout(), self.run_spec.mode);
-        join_all(machines.into_iter().map(measure)).await.into_iter().flatten().collect()
+        let machines = self.machines.layout().places.into_iter().map(|place| place.machine.name);
+        join_all(machines.map(measure)).await.into_iter().flatten().collect()
     }
 }
 
@@ -130,21 +107,6 @@ fn why_ended(machine: &MachineName, growth: &Growth) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_night_asks_for_at_least_what_its_model_was_measured_to_need() {
-        for (model, measured) in
-            [("register", 15), ("lock", 17), ("watch", 112), ("transaction", 153), ("log", 290)]
-        {
-            let text = format!(
-                "store = {{ nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }}
-                 workload = {{ model = '{model}', rate = 40000, duration = '6h' }}"
-            );
-            let plan = Plan::parse(&text, "p.toml".as_ref(), &Default::default()).unwrap();
-            let each = disk_needed(&plan, Mode::Fleet, false) / (40_000 * 6 * 3600);
-            assert!((measured..2 * measured).contains(&each), "{model}: {each}");
-        }
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_machine_keeps_room_for_its_growth_and_for_the_record_that_it_may_collect() {

@@ -18,6 +18,7 @@ mod abilities;
 mod announcements;
 mod availability;
 mod checking;
+mod disk_needs;
 mod disk_room;
 mod drain;
 mod early_drain;

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::abilities::{ability_for, require_abilities, standing_needs};
-use crate::disk_room::disk_needed;
+use crate::disk_needs::disk_needed;
 use crate::network_checks::{check_paths, check_private_network};
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::{Mode, OnFailure, RunSpec};

@@ -17,6 +17,28 @@ async fn as_root_a_store_whose_machines_disks_fill_up_is_not_blamed() {
     assert_blames_a_machine(&mut run, &result, "had a full disk");
 }
 
+#[tokio::test]
+async fn as_root_the_load_ends_before_the_disks_of_the_stores_machines_fill_up() {
+    let (mut run, disk) = start(256, &[]).await;
+    disk.fill_but(80);
+    let mut folders = (1..=AGENTS).map(|number| run.rack.path(&format!("m{number}/disks/red/{}", run.id)));
+    let growing = folders.find(|folder| folder.join("n1").exists()).unwrap().join("growing");
+    // As a store that writes 2 MiB a second. A disk counts as full with 16 MiB free.
+    let mut growing = std::fs::File::create(growing).unwrap();
+    while run.phase().await == results::Phase::Loading {
+        std::io::Write::write_all(&mut growing, &[1; 1 << 20]).unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    let result = run.result().await;
+    let reasons = result.run_verdict.reasons();
+    assert!(
+        reasons[0].why.contains("filled up") && !format!("{reasons:?}").contains("full disk"),
+        "{reasons:#?}"
+    );
+    assert_eq!(result.run_verdict.verdict(), Verdict::Invalid);
+    e2e::assert_whole(&result);
+}
+
 /// No call of the store's fails. Its synced writes are gone when it next reads its disk, or its node is lost first.
 #[tokio::test]
 async fn as_root_a_store_whose_machines_drop_its_synced_writes_is_not_blamed() {

@@ -95,8 +95,18 @@ pub async fn room_for_run(config: &Config, team: &Team) -> Result<u64> {
 
 pub async fn disk_use(config: &Config, team: &Team, run: &RunId) -> Result<DiskUse> {
     let (folder, room) = (config.folders.run(team, run), room_for_run(config, team).await?);
+    let nodes = config.folders.is_fleet().then(|| config.folders.disks().join(format!("{team}/{run}")));
     blocking(move || {
-        Ok(DiskUse { run: allocated_under(&folder), record: size_of(&folder.join(Record::FOLDER)), room })
+        let (run, record) = (allocated_under(&folder), size_of(&folder.join(Record::FOLDER)));
+        // The nodes' disks may be on a file system of their own.
+        Ok(match nodes.filter(|nodes| nodes.exists()) {
+            Some(nodes) => DiskUse {
+                run: run + allocated_under(&nodes),
+                record,
+                room: room.min(Space::at(&nodes)?.free),
+            },
+            None => DiskUse { run, record, room },
+        })
     })
     .await
 }
