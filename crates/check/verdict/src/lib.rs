@@ -19,6 +19,7 @@ mod earlier_latency;
 mod facts;
 mod hosts;
 mod incidents;
+mod inert_json;
 pub mod known;
 mod leads;
 mod log_excerpt;

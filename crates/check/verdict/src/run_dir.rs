@@ -225,7 +225,7 @@ impl RunDir {
 
     /// For a result that has been saved, and has since gained something that no verdict depends on.
     pub fn replace_result(&self, result: &RunResult) -> Result<()> {
-        self.write(crate::RESULT_FILE, &json(result)?)
+        self.write(crate::RESULT_FILE, crate::inert_json::of(result)?.as_bytes())
     }
 
     /// Makes the evidence that the folder has so far survive a power loss.

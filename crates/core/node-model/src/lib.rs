@@ -17,6 +17,7 @@ pub mod hold;
 pub mod io_errors;
 pub mod links;
 pub mod log;
+mod log_controls;
 mod observation;
 pub mod orphans;
 pub mod paths;

@@ -4,6 +4,8 @@ use std::fmt::Display;
 
 use fault_protocol::events::Lines;
 
+use crate::log_controls::ControlFilter;
+
 const TAIL_BYTES: usize = 16 << 10;
 
 /// Where a log is kept. A failure to write loses lines, and gives the store no error to exit on.
@@ -21,6 +23,7 @@ pub trait LogFile {
 pub struct Log<F> {
     pub file: F,
     lines: Lines,
+    controls: ControlFilter,
     max_bytes: u64,
     /// The last bytes of the output that was dropped since the store last stopped, and the total length of
     /// that output.
@@ -30,12 +33,24 @@ pub struct Log<F> {
 
 impl<F: LogFile> Log<F> {
     pub fn new(file: F, max_bytes: u64) -> Log<F> {
-        Log { file, lines: Lines::default(), max_bytes, tail: Vec::new(), left_out: 0 }
+        Log {
+            file,
+            lines: Lines::default(),
+            controls: ControlFilter::default(),
+            max_bytes,
+            tail: Vec::new(),
+            left_out: 0,
+        }
     }
 
     /// Logs what the store has written.
     pub fn write(&mut self, text: &[u8]) {
         self.lines.feed(text);
+        let text = self.controls.feed(text);
+        self.keep(&text);
+    }
+
+    fn keep(&mut self, text: &[u8]) {
         if text.is_empty() {
             return;
         }
@@ -60,6 +75,8 @@ impl<F: LogFile> Log<F> {
 
     /// Gives a full log the last lines too. Call it when a process has ended.
     pub fn keep_last_words(&mut self) {
+        let unfinished = self.controls.finish();
+        self.keep(&unfinished);
         let (tail, left_out) = (std::mem::take(&mut self.tail), std::mem::take(&mut self.left_out));
         let kept = if self.room_below(self.max_bytes) > tail.len() { &tail[..] } else { &[] };
         if left_out > kept.len() {
