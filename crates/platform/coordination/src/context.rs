@@ -11,7 +11,7 @@ use anyhow::Context;
 use clock::Clock;
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
-use rpc::{Address, Credentials, Dialer, Identity, Listener};
+use rpc::{Address, Credentials, Dialer, Listener};
 use sandbox::Isolation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -152,13 +152,10 @@ impl RoleContext {
 
     pub async fn take(assignment: Assignment) -> anyhow::Result<Self> {
         let Assignment { run, name, credentials, .. } = assignment.clone();
-        let team = credentials.team()?;
         let mut access = Access::new(assignment.store.clone(), credentials.clone())?;
         access.store = access.store.with_outage_limit(MAX_OUTAGE);
         let access = access.only_to_fleet(assignment.host).await?;
-        let (socket, owner) = (SocketAddr::new(assignment.host, 0), Identity::Team(team));
-        let service = format!("{run}/{name}");
-        let listener = Listener::bind(socket, &service, &credentials, move |peer| *peer == owner).await?;
+        let listener = crate::listen_as_role(assignment.host, &format!("{run}/{name}"), &credentials).await?;
         let (context, renewal) = Self::register(assignment, access, listener).await?;
         renew_on_own_thread(renewal).map(|()| context)
     }

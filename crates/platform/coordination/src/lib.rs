@@ -31,6 +31,7 @@ pub use cancellation::CANCELLED;
 pub use claim::{Claim, Turn};
 pub use cluster::{EtcdCluster, command_tied_to_thread};
 pub use context::{Assignment, Role, RoleContext, die_with_agent};
+pub use fleet_hosts::{ROLE_PORTS, listen_as_role};
 pub use health::{Drain, DrainEpoch, Health, Member, State, describe};
 pub use in_process::{InProcessRun, RuntimeTime};
 pub use lease::Lease;

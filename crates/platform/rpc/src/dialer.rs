@@ -2,7 +2,7 @@
 
 use std::io;
 use std::io::ErrorKind::TimedOut;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -29,10 +29,10 @@ pub struct Dialer {
     network: Option<InProcessNetwork>,
 }
 
-/// Decides which hosts may be dialled, for a process that reads addresses from an untrusted source.
+/// Decides which hosts and ports may be dialled, for a process that reads addresses from an untrusted source.
 pub trait HostFilter: Send + Sync {
     /// The error says why not.
-    fn check(&self, host: IpAddr) -> BoxFuture<'_, Result<(), String>>;
+    fn check(&self, address: SocketAddr) -> BoxFuture<'_, Result<(), String>>;
 }
 
 /// Carries calls in place of TLS connections, so that a simulation can delay or drop them.
@@ -116,7 +116,7 @@ impl Dialer {
             return Err(io::Error::other("a service's name may have only letters, digits, `-` and `/`"));
         }
         if let Some(hosts) = &self.hosts {
-            hosts.check(address.ip()).await.map_err(io::Error::other)?;
+            hosts.check(address).await.map_err(io::Error::other)?;
         }
         let name = ServerName::try_from(owner.domain()).map_err(io::Error::other)?;
         let tcp = socket::socket_for(address).await?.connect(address).await?;

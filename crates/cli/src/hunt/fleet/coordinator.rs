@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use coordination::CANCELLED;
 use hunt::{Directive, Hunt, Loss, RunName, Shrinking};
-use rpc::{Identity, Listener, Request, Router};
+use rpc::{Request, Router};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, warn};
@@ -45,10 +45,8 @@ struct HuntCoordinator<'a> {
 /// Leads the hunt if nobody does. Returns at once if another does, and with an error when this hunter no longer can.
 pub async fn lead_if_vacant(hunter: &Hunter) -> Result<()> {
     let Hunter { access, assignment, spec, .. } = hunter;
-    let (host, team) = (assignment.machine.agent.socket.ip(), Identity::Team(access.credentials.team()?));
-    let service = assignment.hunt.as_str();
-    let listener =
-        Listener::bind((host, 0).into(), service, &access.credentials, move |peer| *peer == team).await?;
+    let host = assignment.machine.agent.socket.ip();
+    let listener = coordination::listen_as_role(host, assignment.hunt.as_str(), &access.credentials).await?;
     let bid = Leadership::bid(access, &assignment.hunt, spec, Some(listener.address().clone()));
     let Some((leadership, mut hunt)) = bid.await? else { return Ok(()) };
     info!("coordinating");

@@ -41,6 +41,17 @@ async fn a_role_is_listed_until_it_is_dropped_and_its_name_is_exclusive() {
 }
 
 #[tokio::test]
+async fn a_role_dials_no_other_service_of_a_machine_of_the_fleet() {
+    let test_cluster = TestCluster::start().await.unwrap();
+    let role = controller(&test_cluster, "a").await.unwrap();
+    let mut ports = 20_000..*coordination::ROLE_PORTS.start();
+    let service = ports.find_map(|port| std::net::TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+    let address = rpc::Address { socket: service.local_addr().unwrap(), ..role.listener.address().clone() };
+    let refusal = role.dialer.link::<(), ()>(&address).await.err().unwrap().to_string();
+    assert!(refusal.contains("the port of no agent and no role"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_role_dials_no_host_outside_the_fleet() {
     let test_cluster = TestCluster::start().await.unwrap();
     let role = controller(&test_cluster, "a").await.unwrap();
