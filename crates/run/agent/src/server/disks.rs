@@ -9,20 +9,30 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coordination::{Claim, Dir, RunId, Team};
+use futures::future::try_join_all;
 use history::NodeId;
 use plan::Tester;
 use sandbox::{Incarnation, Sandbox};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::archive_guard::ArchiveGuard;
 use super::folder;
-use super::ownership::is_part_of_a_disk;
+use super::ownership::{is_part_of_a_disk, move_own};
 use super::{Config, Folders, blocking};
 use crate::SurvivingState;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Begins the name under which an ended run's disks are removed. It looks like the name of a run that has no claim.
+const SET_ASIDE: &str = "discarded-";
+/// Long enough to remove a few large files, which may have filled the machine's disk.
+const REMOVAL_WAIT: Duration = Duration::from_secs(2);
 
 /// The latest incarnation in which each node's store may have run.
 pub const LAST_INCARNATIONS: Dir<Incarnation> = Dir::new("incarnations");
@@ -101,13 +111,32 @@ pub async fn discard_unclaimed(config: &Config) -> Result<()> {
     Ok(())
 }
 
+/// Frees the names of the disks of every run but one, and waits only briefly for their room. A store may have left millions
+/// of files, and the next run must not wait for their removal. If the agent stops first, pruning finishes it.
 pub async fn discard_all_but(config: &Config, keeping: Option<&Claim>) -> Result<()> {
+    let is_kept =
+        |team: &Team, run: &RunId| keeping.is_some_and(|claim| (&claim.team, &claim.run) == (team, run));
+    let mut removals = Vec::new();
     for (team, run) in runs_with_disks(config)? {
-        if keeping.is_none_or(|claim| (&claim.team, &claim.run) != (&team, &run)) {
-            discard(config, &team, &run).await?;
+        if is_kept(&team, &run) || run.as_str().starts_with(SET_ASIDE) {
+            continue;
         }
+        let (of_team, guard) = (config.folders.disks().join(team.as_str()), config.archive_guard());
+        let (disks, aside) =
+            (of_team.join(run.as_str()), of_team.join(format!("{SET_ASIDE}{:016x}", rand::random::<u64>())));
+        let (removed, removal) = oneshot::channel();
+        let set_aside = move || {
+            guard.check(&disks)?;
+            move_own(&disks, 2, is_part_of_a_disk, &aside)?;
+            // A thread of its own, since the runtime waits for its blocking tasks when the agent stops.
+            Ok(thread::Builder::new()
+                .spawn(move || removed.send(guard.remove_own(&aside, 2, is_part_of_a_disk)))?)
+        };
+        blocking(set_aside).await?;
+        removals.push(removal);
     }
-    Ok(())
+    let finished = timeout(REMOVAL_WAIT, try_join_all(removals)).await.unwrap_or(Ok(Vec::new()));
+    finished?.into_iter().collect()
 }
 
 fn runs_with_disks(config: &Config) -> Result<Vec<(Team, RunId)>> {

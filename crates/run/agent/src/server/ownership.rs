@@ -74,11 +74,31 @@ fn first_foreign(top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Option
 
 /// Removes the entries `depth` levels below `top` that `is_ours` knows, and the folders above them that are then empty.
 pub fn remove_own(top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Result<()> {
+    clear_own(top, depth, is_ours, folder::remove)
+}
+
+/// As [`remove_own`], but moves those entries to the same places below `to`, which takes no longer if they are large.
+pub fn move_own(top: &Path, depth: usize, is_ours: fn(&Path) -> bool, to: &Path) -> Result<()> {
+    clear_own(top, depth, is_ours, |entry| {
+        let place = to.join(entry.strip_prefix(top)?);
+        let moved =
+            place.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::rename(entry, &place));
+        // A full disk has no room for the new folders.
+        moved.or_else(|_| folder::remove(entry))
+    })
+}
+
+fn clear_own(
+    top: &Path,
+    depth: usize,
+    is_ours: fn(&Path) -> bool,
+    clear: impl Fn(&Path) -> Result<()>,
+) -> Result<()> {
     for entry in WalkDir::new(top).max_depth(depth).contents_first(true).into_iter().flatten() {
         if entry.depth() < depth {
             fs::remove_dir(entry.path()).ok();
         } else if is_ours(entry.path()) {
-            folder::remove(entry.path())?;
+            clear(entry.path())?;
         }
     }
     Ok(())
@@ -121,6 +141,21 @@ mod tests {
 
     fn take_over(root: &Path) -> Result<()> {
         Folders::Fleet(root.into()).take_over().map(drop)
+    }
+
+    #[test]
+    fn an_ended_runs_disks_are_moved_whole_to_where_an_agent_still_knows_them_as_its_own() {
+        let data = tempfile::tempdir().unwrap();
+        let [run, aside] = ["disks/red/old", "disks/red/discarded-1"].map(|path| data.path().join(path));
+        ["n1/disk/a/file", "n1/boot", "n2/notes"].into_iter().for_each(|file| write(&run, file));
+        move_own(&run, 2, is_part_of_a_disk, &aside).unwrap();
+        assert!(
+            aside.join("n1/disk/a/file").exists()
+                && !run.join("n1").exists()
+                && run.join("n2/notes").exists()
+        );
+        remove_own(&aside, 2, is_part_of_a_disk).unwrap();
+        assert!(!aside.exists());
     }
 
     #[test]
