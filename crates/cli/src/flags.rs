@@ -62,9 +62,9 @@ pub struct PlanFlags {
     #[arg(long, conflicts_with = "fleet")]
     code_coverage: bool,
 
-    /// Serve Prometheus metrics at this address while the command lasts.
+    /// Serve Prometheus metrics at this address while the command lasts, to those who present `FAULTLINE_METRICS_TOKEN` if that is set.
     // On, a dashboard shows a run's failures before it ends; no gain was measured. Off because the port has no
-    // authentication. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See
+    // encryption. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See
     // journal/ci-outputs.md and journal/bugs/S-9-metrics-port.md.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
@@ -92,7 +92,7 @@ impl PlanFlags {
 
     pub fn serve_metrics(&self) -> anyhow::Result<Option<Metrics>> {
         let Some(address) = self.metrics else { return Ok(None) };
-        let endpoint = Endpoint::listen(address)
+        let endpoint = metrics_endpoint(address)
             .map_err(|error| exit::usage(format!("{error}; give --metrics another address")))?;
         say!("metrics at {}", endpoint.url());
         Ok(Some(Metrics::at(endpoint)))
@@ -197,4 +197,15 @@ pub fn duration(text: &str) -> anyhow::Result<Duration> {
 pub fn variable(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
     Ok((name.to_owned(), value.to_owned()))
+}
+
+/// The token is no flag, since every user of the machine can read a command line.
+pub fn metrics_endpoint(address: SocketAddr) -> anyhow::Result<Endpoint> {
+    let token =
+        std::env::var_os("FAULTLINE_METRICS_TOKEN").map(|token| token.into_string().unwrap_or_default());
+    anyhow::ensure!(
+        token.as_ref().is_none_or(|it| !it.is_empty()),
+        "FAULTLINE_METRICS_TOKEN is empty, or is not text"
+    );
+    Endpoint::listen(address, token)
 }

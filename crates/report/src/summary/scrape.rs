@@ -15,6 +15,7 @@ use std::{io, thread};
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use results::Status;
+use subtle::ConstantTimeEq;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -37,7 +38,8 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn listen(address: SocketAddr) -> Result<Endpoint> {
+    /// With a `token`, a request must present that as its bearer token.
+    pub fn listen(address: SocketAddr, token: Option<String>) -> Result<Endpoint> {
         let socket = std::net::TcpListener::bind(address)
             .map_err(|error| anyhow!("can't listen on {address}: {error}"))?;
         socket.set_nonblocking(true)?;
@@ -48,7 +50,7 @@ impl Endpoint {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
                 tokio::select! {
                     _ = stopped => io::Result::Ok(()),
-                    never = serve(TcpListener::from_std(socket)?, page) => never,
+                    never = serve(TcpListener::from_std(socket)?, page, token.map(Arc::from)) => never,
                 }
             })
         };
@@ -74,7 +76,7 @@ impl Endpoint {
     }
 }
 
-async fn serve(listener: TcpListener, page: Arc<Mutex<String>>) -> ! {
+async fn serve(listener: TcpListener, page: Arc<Mutex<String>>, token: Option<Arc<str>>) -> ! {
     let mut connections = VecDeque::<JoinHandle<()>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -85,7 +87,7 @@ async fn serve(listener: TcpListener, page: Arc<Mutex<String>>) -> ! {
         if connections.len() >= MAX_CONNECTIONS {
             connections.pop_front().iter().for_each(JoinHandle::abort);
         }
-        let answered = timeout(CONNECTION_TIMEOUT, answer(stream, page.clone()));
+        let answered = timeout(CONNECTION_TIMEOUT, answer(stream, page.clone(), token.clone()));
         connections.push_back(tokio::spawn(async {
             if let Err(error) = answered.await.unwrap_or_else(|late| Err(late.into())) {
                 debug!("a scraper left without its answer: {error}");
@@ -97,14 +99,14 @@ async fn serve(listener: TcpListener, page: Arc<Mutex<String>>) -> ! {
 }
 
 /// Answers one request, and reads no body.
-async fn answer(mut stream: TcpStream, page: Arc<Mutex<String>>) -> io::Result<()> {
+async fn answer(mut stream: TcpStream, page: Arc<Mutex<String>>, token: Option<Arc<str>>) -> io::Result<()> {
     let (mut head, mut length) = (vec![0; MAX_REQUEST_BYTES], 0);
     let response = loop {
         match stream.read(&mut head[length..]).await? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             read => length += read,
         }
-        if let Some(response) = respond_to(&head[..length], &page) {
+        if let Some(response) = respond_to(&head[..length], &page, token.as_deref()) {
             break response;
         }
     };
@@ -113,7 +115,7 @@ async fn answer(mut stream: TcpStream, page: Arc<Mutex<String>>) -> io::Result<(
 }
 
 /// `None` if more of the request is to come.
-fn respond_to(head: &[u8], page: &Mutex<String>) -> Option<String> {
+fn respond_to(head: &[u8], page: &Mutex<String>, token: Option<&str>) -> Option<String> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut request = httparse::Request::new(&mut headers);
     let (status, body) = match request.parse(head) {
@@ -122,6 +124,9 @@ fn respond_to(head: &[u8], page: &Mutex<String>) -> Option<String> {
             ("431 Request Header Fields Too Large", format!("the limit is {MAX_REQUEST_BYTES} bytes\n"))
         }
         Err(error) => ("400 Bad Request", format!("{error}\n")),
+        Ok(_) if token.is_some_and(|token| !presents(&request, token)) => {
+            ("401 Unauthorized\r\nWWW-Authenticate: Bearer", "send the bearer token\n".to_owned())
+        }
         Ok(_) => match request.path.and_then(|path| path.split('?').next()) {
             Some("/metrics") => ("200 OK", page.lock().clone()),
             _ => ("404 Not Found", "try /metrics\n".to_owned()),
@@ -132,6 +137,15 @@ fn respond_to(head: &[u8], page: &Mutex<String>) -> Option<String> {
     Some(format!(
         "HTTP/1.1 {status}\r\nContent-Type: {format}\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{body}"
     ))
+}
+
+/// The comparison takes as long however much of a guess is right.
+fn presents(request: &httparse::Request, token: &str) -> bool {
+    let header = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case("authorization"));
+    let credentials = header.and_then(|header| header.value.split_at_checked("Bearer ".len()));
+    credentials.is_some_and(|(scheme, given)| {
+        scheme.eq_ignore_ascii_case(b"Bearer ") && given.ct_eq(token.as_bytes()).into()
+    })
 }
 
 #[cfg(test)]
@@ -151,14 +165,31 @@ mod tests {
 
     #[test]
     fn an_endless_request_line_is_cut_off() {
-        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into(), None).unwrap();
         let (mut stream, mebibyte) = (send(&endpoint, "GET /"), vec![b'a'; 1 << 20]);
         assert!((0..64).any(|_| stream.write_all(&mebibyte).is_err()));
     }
 
     #[test]
+    fn only_a_request_with_the_whole_token_gets_the_page() {
+        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into(), Some("secret".into())).unwrap();
+        endpoint.replace(Ok("up 1\n".into()));
+        for given in ["", "secret", "Bearer ", "Bearer secre", "Bearer secrets", "Bearer secret"] {
+            let (request, mut page) =
+                (format!("GET /metrics HTTP/1.1\r\nauthorization: {given}\r\n\r\n"), String::new());
+            send(&endpoint, &request).read_to_string(&mut page).unwrap();
+            let is_right = given == "Bearer secret";
+            assert_eq!(
+                (page.starts_with("HTTP/1.1 401"), page.contains("up 1")),
+                (!is_right, is_right),
+                "{page}"
+            );
+        }
+    }
+
+    #[test]
     fn stalled_requests_block_no_scrape() {
-        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into(), None).unwrap();
         endpoint.replace(Ok("up 1\n".into()));
         let stalls = ["", "GET /met", "GET /metrics HTTP/1.1\r\nContent-Length: 100000\r\n\r\n"];
         let _stalled: Vec<_> = stalls.iter().cycle().take(300).map(|stall| send(&endpoint, stall)).collect();
