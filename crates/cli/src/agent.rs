@@ -85,9 +85,9 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", env = "FAULTLINE_MAX_ROUND_TRIP", default_value = "100ms", value_parser = duration)]
     max_round_trip: Duration,
 
-    /// Serve Prometheus metrics at this address.
+    /// Serve Prometheus metrics at this address, to those who present `FAULTLINE_METRICS_TOKEN` if that is set.
     // On, alerts can follow a machine's health, disk and certificate; no gain was measured. Off because the port has no
-    // authentication, and the agent is root. Turn it on for a fleet that Prometheus watches, at an address that only it
+    // encryption, and the agent is root. Turn it on for a fleet that Prometheus watches, at an address that only it
     // can reach. See journal/bugs/S-9-metrics-port.md.
     #[arg(long, value_name = "IP:PORT", env = "FAULTLINE_METRICS")]
     metrics: Option<SocketAddr>,
@@ -105,7 +105,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         if arguments.local {
             agent::Local::serve(BUILD).await
         } else {
-            let metrics = arguments.metrics.map(Endpoint::listen).transpose().map_err(exit::usage)?;
+            let metrics =
+                arguments.metrics.map(crate::flags::metrics_endpoint).transpose().map_err(exit::usage)?;
             let config = arguments.config().map_err(exit::usage)?;
             if let Some(endpoint) = metrics {
                 let expiry = config.access.credentials.expiry()?;
@@ -150,6 +151,7 @@ impl Arguments {
             etcd,
             program: std::env::current_exe()?,
             build: BUILD.into(),
+            revoked: Some(std::path::absolute(self.credentials.join(rpc::Revocations::FILE))?),
             secrets: ([self.credentials].into_iter().chain(archive.local_directory()))
                 .flat_map(|path| path.canonicalize())
                 .collect(),

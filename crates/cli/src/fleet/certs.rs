@@ -1,10 +1,13 @@
 //! `faultline fleet certs`: one authority, and a folder of credentials for each kind of holder.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rpc::{Authority, Credentials, Identity, Team};
+use anyhow::Context;
+use rpc::{Authority, Credentials, Identity, Revocations, Team};
 
 use crate::exit;
 use crate::output::Output;
@@ -25,11 +28,16 @@ pub struct Arguments {
     /// How many days the credentials are valid for.
     #[arg(long, default_value_t = 365)]
     days: u16,
+
+    /// A team's or the operator's `cert.pem`, which agents are to refuse once they have the new `agent/revoked.pem`. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    revoke: Vec<PathBuf>,
 }
 
 pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
-    let Arguments { folder, teams, etcd_hosts, days } = arguments;
+    let Arguments { folder, teams, etcd_hosts, days, revoke } = arguments;
     let authority = authority(folder).map_err(exit::usage)?;
+    revoke.iter().try_for_each(|certificate| add_revoked(folder, certificate)).map_err(exit::usage)?;
     let expiry = SystemTime::now() + Duration::from_secs(u64::from(*days) * 24 * 3600);
     let mut holders = vec![Identity::Operator, Identity::Agent];
     holders.extend((!etcd_hosts.is_empty()).then_some(Identity::Store));
@@ -48,6 +56,24 @@ pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
             issued.join("\n")
         )
     })
+}
+
+fn add_revoked(folder: &Path, certificate: &Path) -> anyhow::Result<()> {
+    let pem =
+        fs::read_to_string(certificate).with_context(|| format!("can't read {}", certificate.display()))?;
+    let holder = Identity::of_pem(&pem).with_context(|| certificate.display().to_string())?;
+    anyhow::ensure!(
+        matches!(holder, Identity::Team(_) | Identity::Operator),
+        "etcd would go on accepting that certificate of {holder}; make a new authority in a new folder"
+    );
+    let place = place_of(folder, &Identity::Agent);
+    let list = place.join(Revocations::FILE);
+    let append = || {
+        fs::create_dir_all(&place)?;
+        let mut file = File::options().create(true).append(true).open(&list)?;
+        writeln!(file, "{}", pem.trim()).and_then(|()| file.sync_all())
+    };
+    append().with_context(|| format!("can't write {}", list.display()))
 }
 
 /// The authority in `folder`, which is made if there is none.

@@ -57,6 +57,13 @@ impl Identity {
         }
     }
 
+    /// The holder of a `certificate`, which is not verified.
+    pub fn of_pem(certificate: &str) -> anyhow::Result<Self> {
+        let certificate =
+            CertificateDer::from_pem_slice(certificate.as_bytes()).context("the certificate is not PEM")?;
+        Identity::of(&certificate).context("the certificate was not issued by `faultline fleet certs`")
+    }
+
     pub(crate) fn of(certificate: &CertificateDer) -> Option<Self> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let user = certificate.valid_dns_names().next()?.strip_suffix(DOMAIN)?;
@@ -143,7 +150,7 @@ impl Credentials {
     }
 
     pub fn identity(&self) -> anyhow::Result<Identity> {
-        Identity::of(&self.leaf()?).context("the certificate was not issued by `faultline fleet certs`")
+        Identity::of_pem(&self.certificate)
     }
 
     pub fn team(&self) -> anyhow::Result<Team> {

@@ -33,7 +33,7 @@ impl InProcessNetwork {
         let (ours, theirs) = tokio::io::duplex(PIPE_BYTES);
         let peer = address.owner.clone();
         let admission = Quotas::of_this_process().admit(&peer, &peer).map_err(Error::Refused)?;
-        let connection = Connection { peer, purpose, stream: Pipe::Right(theirs), admission };
+        let connection = Connection { peer, purpose, stream: Pipe::Right(theirs), admission, standing: None };
         match self.0.lock().get(&address.service).is_some_and(|listener| listener.send(connection).is_ok()) {
             true => Ok(Pipe::Right(ours)),
             false => Err(Error::Unreachable { address: address.socket, cause: ConnectionRefused.into() }),

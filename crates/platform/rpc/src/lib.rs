@@ -16,6 +16,7 @@ mod link;
 mod listener;
 mod name;
 mod quota;
+mod revocation;
 mod rpc;
 mod socket;
 
@@ -28,5 +29,6 @@ pub use in_process::InProcessNetwork;
 pub use link::{Connection, Link, MESSAGE_LIMIT, Receiver, Sender, decode};
 pub use listener::Listener;
 pub use name::{BadName, check_name};
+pub use revocation::Revocations;
 pub use rpc::{Client, Request, Router};
 pub use socket::{Stream, keep_sockets_in_this_namespace};

@@ -20,12 +20,14 @@ use tracing::{debug, warn};
 use crate::handshakes::Handshakes;
 use crate::link::Pipe;
 use crate::quota::Quotas;
+use crate::revocation::{PublicKey, Revocations};
 use crate::socket::{self, HANDSHAKE_LIMIT};
 use crate::{Address, Connection, Credentials, Error, Identity, Purpose, Router};
 
 pub struct Listener {
     address: Address,
     connections: Mutex<mpsc::UnboundedReceiver<Connection>>,
+    revocations: Revocations,
     _accepting: Option<AbortOnDropHandle<()>>,
 }
 
@@ -44,15 +46,17 @@ impl Listener {
         config.alpn_protocols = [Purpose::Calls, Purpose::Link].map(|p| address.protocol(p).into()).into();
         // The quotas bound the queue.
         let (admitted, connections) = mpsc::unbounded_channel();
+        let revocations = Revocations::default();
         let acceptor = Acceptor {
             tls: Arc::new(config).into(),
             address: address.clone(),
             admits: Box::new(admits),
             quotas: Quotas::of_this_process(),
+            revocations: revocations.clone(),
             admitted,
         };
         let accepting = AbortOnDropHandle::new(tokio::spawn(Arc::new(acceptor).run(tcp)));
-        Ok(Self { address, connections: Mutex::new(connections), _accepting: Some(accepting) })
+        Ok(Self { address, connections: Mutex::new(connections), revocations, _accepting: Some(accepting) })
     }
 
     /// A listener with no socket, for a service whose calls arrive through a [`Transport`](crate::Transport).
@@ -61,11 +65,21 @@ impl Listener {
     }
 
     pub(crate) fn fed_by(address: Address, connections: mpsc::UnboundedReceiver<Connection>) -> Self {
-        Self { address, connections: Mutex::new(connections), _accepting: None }
+        Self {
+            address,
+            connections: Mutex::new(connections),
+            revocations: Revocations::default(),
+            _accepting: None,
+        }
     }
 
     pub fn address(&self) -> &Address {
         &self.address
+    }
+
+    /// The peers that get no new link and no further call.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     /// Safe to cancel.
@@ -126,6 +140,7 @@ struct Acceptor {
     address: Address,
     admits: Box<dyn Fn(&Identity) -> bool + Send + Sync>,
     quotas: Quotas,
+    revocations: Revocations,
     admitted: mpsc::UnboundedSender<Connection>,
 }
 
@@ -159,19 +174,32 @@ impl Acceptor {
         socket::tune(&tcp)?;
         let stream = timeout(HANDSHAKE_LIMIT, self.tls.accept(tcp)).await??;
         let (_, session) = stream.get_ref();
-        let certificate = session.peer_certificates().and_then(<[_]>::first);
-        let peer = certificate.and_then(Identity::of).context("the peer's certificate has no identity")?;
+        let certificate =
+            session.peer_certificates().and_then(<[_]>::first).context("the peer has no certificate")?;
+        let peer = Identity::of(certificate).context("the peer's certificate has no identity")?;
+        let key = PublicKey::of(certificate)?;
         anyhow::ensure!((self.admits)(&peer), "{peer} may not connect to this service");
         let purpose = [Purpose::Calls, Purpose::Link]
             .into_iter()
             .find(|&purpose| session.alpn_protocol() == Some(self.address.protocol(purpose).as_bytes()))
             .context("the peer named no service")?;
-        let admission = match self.quotas.admit(&peer, &self.address.owner) {
+        // A revoked peer takes nothing of the quota, which it shares with the holder of the new certificate.
+        let admission = match self.revocations.has(&key) {
+            true => Err(crate::rpc::REVOKED.to_owned()),
+            false => self.quotas.admit(&peer, &self.address.owner),
+        };
+        let admission = match admission {
             Ok(admission) => admission,
             Err(why) if purpose == Purpose::Link => anyhow::bail!(why),
             Err(why) => return timeout(HANDSHAKE_LIMIT, crate::rpc::refuse(stream.into(), why)).await?,
         };
-        let connection = Connection { peer, purpose, stream: Pipe::Left(stream.into()), admission };
+        let connection = Connection {
+            peer,
+            purpose,
+            stream: Pipe::Left(stream.into()),
+            admission,
+            standing: Some((key, self.revocations.clone())),
+        };
         self.admitted.send(connection).ok().context("the listener has closed")
     }
 }

@@ -15,13 +15,15 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::quota::{MESSAGE_TIMEOUT, SMALL_MESSAGE};
 use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose, Stream};
 
 /// Exceeds the usual number of concurrent calls, such as one for each node of a machine.
 const IDLE_CONNECTIONS: usize = 64;
+pub(crate) const REVOKED: &str =
+    "your certificate has been revoked; ask the fleet's operator for the new one";
 
 /// Something that can be asked of a service.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -120,11 +122,17 @@ type Handler<S> = Box<dyn Fn(Arc<S>, Identity, &str) -> anyhow::Result<Reply> + 
 pub struct Router<S> {
     state: Arc<S>,
     handlers: HashMap<&'static str, Handler<S>>,
+    delay: Option<fn(&S, &Identity) -> Duration>,
 }
 
 impl<S: Send + Sync + 'static> Router<S> {
     pub fn new(state: Arc<S>) -> Self {
-        Self { state, handlers: HashMap::new() }
+        Self { state, handlers: HashMap::new(), delay: None }
+    }
+
+    /// Holds each call back for as long as `delay` says.
+    pub fn paced_by(self, delay: fn(&S, &Identity) -> Duration) -> Self {
+        Self { delay: Some(delay), ..self }
     }
 
     /// `handler` is typically a method: `async fn seal(self: Arc<Self>, request: Seal)`.
@@ -154,10 +162,13 @@ impl<S: Send + Sync + 'static> Router<S> {
     }
 
     pub(crate) async fn answer_all(self: Arc<Self>, connection: Connection) -> anyhow::Result<()> {
-        let peer = connection.peer.clone();
+        let (peer, standing) = (connection.peer.clone(), connection.standing.clone());
         let mut link = connection.into_link::<Answer, Call>();
         loop {
             let answer = match link.recv().await {
+                Ok(_) if standing.as_ref().is_some_and(|(key, revocations)| revocations.has(key)) => {
+                    return Ok(send_answer(&mut link, Err(REVOKED.to_owned())).await?);
+                }
                 Ok(call) => self.answer(peer.clone(), &call.name, &call.json).await,
                 Err(Error::Refused(why)) => {
                     send_answer(&mut link, Err(why.clone())).await?;
@@ -171,6 +182,11 @@ impl<S: Send + Sync + 'static> Router<S> {
 
     /// Runs the handler of one call, and returns its reply as JSON.
     pub async fn answer(&self, peer: Identity, name: &str, json: &str) -> anyhow::Result<String> {
+        if let Some(delay) =
+            self.delay.map(|delay| delay(&self.state, &peer)).filter(|delay| !delay.is_zero())
+        {
+            sleep(delay).await;
+        }
         let handler = self.handlers.get(name);
         let handler = handler.context("unknown request: are both ends the same build of Faultline?")?;
         handler(self.state.clone(), peer, json)?.await

@@ -163,6 +163,7 @@ impl Local {
             cores: None,
             program: std::env::current_exe()?,
             build: build.into(),
+            revoked: None,
             secrets: guest.map(|guest| guest.hidden).unwrap_or_default(),
             archive_store: None,
             keep: Duration::MAX,

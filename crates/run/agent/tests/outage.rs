@@ -31,6 +31,7 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
         program: "faultline".into(),
         build: String::new(),
         secrets: Vec::new(),
+        revoked: None,
         archive_store: None,
         keep: Duration::ZERO,
         reserve: None,

@@ -1,4 +1,4 @@
-//! Certificates that are about to expire.
+//! Certificates that are about to expire, or have been revoked.
 
 use std::time::{Duration, SystemTime};
 
@@ -23,6 +23,30 @@ async fn a_run_that_would_outlast_its_teams_certificate_is_refused() {
     issue_expiring(&fleet, &Identity::Team("red".parse().unwrap()), 1);
     let said = printed(fleet.command("expiring", &["run", PLAN, "--duration=6h"]).output().unwrap(), 2);
     assert!(said.contains("certificate expires in 5"), "{said}");
+}
+
+#[tokio::test]
+async fn a_revoked_certificate_is_refused_even_on_an_open_connection_and_its_successor_is_not() {
+    let fleet = Fleet::up(1, 1);
+    let old = fleet.access("team-red");
+    old.machines().await.unwrap();
+    let revoke = |holder: &str| {
+        let mut certs = std::process::Command::new(program("faultline"));
+        certs.args(["--json", "fleet", "certs", "--team=red"]).arg(fleet.folder.path("certs"));
+        certs.arg("--revoke").arg(fleet.credentials(holder).join("cert.pem")).output().unwrap()
+    };
+    assert!(printed(revoke("agent"), 2).contains("new authority"));
+    printed(revoke("team-red"), 0);
+
+    let agent = fleet.access("team-blue").machines().await.unwrap().remove(0).agent;
+    let is_refused = async |client: &rpc::Client| {
+        let answer = client.call_json("TakeSurvey", "null".into(), Duration::from_secs(60)).await;
+        answer.is_err_and(|error| error.to_string().contains("revoked"))
+    };
+    let open = old.dialer.client(agent.clone());
+    eventually("the agent has read the list", async || is_refused(&open).await).await;
+    assert!(is_refused(&old.dialer.client(agent)).await);
+    fleet.access("team-red").machines().await.unwrap();
 }
 
 #[tokio::test]

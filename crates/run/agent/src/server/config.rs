@@ -27,6 +27,8 @@ pub struct Config {
     pub build: String,
     /// Keys and the like, to be hidden from stores and adapters.
     pub secrets: Vec<PathBuf>,
+    /// The file that lists revoked certificates, if it exists.
+    pub revoked: Option<PathBuf>,
     pub archive_store: Option<ArchiveStore>,
     /// How long a run stays on this machine after it has been archived.
     pub keep: Duration,

@@ -3,6 +3,7 @@
 mod archive_guard;
 mod archive_store;
 pub(crate) mod cache;
+mod call_rates;
 mod config;
 pub(crate) mod disks;
 mod driver_crashes;
@@ -21,6 +22,7 @@ mod process;
 mod prune;
 mod reserve;
 pub(crate) mod retention;
+mod revoked;
 mod routes;
 mod upkeep;
 
@@ -84,6 +86,7 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
     let listener =
         Listener::bind(config.listen, coordination::AGENT_SERVICE, &config.access.credentials, may_connect)
             .await?;
+    revoked::read(&config, listener.revocations()).await?;
     config.listen = listener.address().socket;
     let (mut stop, checks) = (std::pin::pin!(stop), Arc::new(Checks::new(config.clone())));
     loop {
@@ -94,6 +97,7 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
         };
         let stopped = tokio::select! {
             never = routes::serve(&host, &listener) => match never {},
+            never = revoked::keep_reading(&config, listener.revocations()) => match never {},
             never = host.keep_checking() => match never {},
             never = upkeep::keep_copies(&host) => match never {},
             () = keep_membership(&host, &machine) => false,

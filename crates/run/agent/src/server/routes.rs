@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use coordination::{Claim, Coordinator, Key, Loan, Role, RoleKind, RunId, Team};
@@ -58,7 +59,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         may_read_archive(&peer, &team)?;
         upkeep::restore(&host, &team, &run, depth).await
     };
-    let router = Router::new(host.clone()).on_from(attempts).on_from(files).on_from(restore);
+    let router = Router::new(host.clone()).paced_by(delay).on_from(attempts).on_from(files).on_from(restore);
     Routes(host.store().offer(router.on_from(survey).on_from(delete)))
         .for_team(|host, team, _, Describe| async move { host.describe(&team, &sandbox::Ability::ALL).await })
         .for_team(|host, team, _, DescribeFor(needed)| async move { host.describe(&team, &needed).await })
@@ -142,6 +143,14 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.processes(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.cost(request).await })
         .0
+}
+
+/// A local agent serves only one team.
+fn delay(host: &Host, peer: &Identity) -> Duration {
+    match peer {
+        Identity::Team(team) if host.config.folders.is_fleet() => host.call_rates.delay(team),
+        _ => Duration::ZERO,
+    }
 }
 
 fn may_read_archive(peer: &Identity, team: &Team) -> anyhow::Result<()> {

@@ -56,6 +56,7 @@ impl Host {
         let following =
             AbortOnDropHandle::new(tokio::spawn(self.clone().follow_loan(hosted_hunt.clone(), revision)));
         *occupancy = Occupancy::Lent(Lending { hosted_hunt: hosted_hunt.clone(), _following: following });
+        *self.call_rates.tenant.lock() = Some(team.clone());
         debug!("lent to hunt {hunt} of team {team}");
         Ok(hosted_hunt)
     }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
+use super::call_rates::CallRates;
 use super::folder::{self, Space};
 use super::health::{Checks, MEMORY_CHECK, MachineUse, NETWORK_CHECK, SPACE_CHECK};
 use super::hosted_run::HostedRun;
@@ -31,6 +32,7 @@ pub struct Host {
     pub config: Config,
     pub machine: Machine,
     pub memory: MemoryQuotas,
+    pub call_rates: CallRates,
     membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
     /// The latest run that was found to hold this machine.
@@ -62,6 +64,7 @@ impl Host {
             preempted: SyncMutex::default(),
             claimant: SyncMutex::default(),
             memory: MemoryQuotas::default(),
+            call_rates: CallRates::default(),
             membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
             checks,
@@ -265,6 +268,7 @@ impl Host {
     }
 
     fn host(self: &Arc<Self>, hosted_run: HostedRun) -> Hosting {
+        *self.call_rates.tenant.lock() = Some(hosted_run.claim.value.team.clone());
         let hosted_run = Arc::new(hosted_run);
         let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(hosted_run.clone())));
         Hosting { hosted_run, _following: following }
@@ -347,6 +351,7 @@ impl Host {
     }
 
     async fn vacate(&self, occupancy: &mut Occupancy) {
+        *self.call_rates.tenant.lock() = None;
         let hosting = match std::mem::replace(occupancy, Occupancy::Free) {
             Occupancy::Let(hosting) => hosting,
             Occupancy::Lent(lending) => return self.end_loan(lending).await,
