@@ -200,6 +200,13 @@ The letter of an id names the review that found the bug.
 | [S-8](S-8-silent-connections.md) | Fixed | Silent connections with no certificate shut everyone out of an agent |
 | [S-9](S-9-metrics-port.md) | Fixed | One line to the metrics port killed the root agent |
 | [S-13](S-13-terminal-escapes.md) | Fixed | An adapter or a readiness command could send control sequences to the user's terminal |
+| [J-46](J-46-escapes-in-logs-and-results.md) | Fixed | A store's terminal escapes stayed in its log and in `result.json` |
+| [J-42](J-42-role-dials-any-port.md) | Fixed | A team could make its role dial any port of a fleet's machine |
+| [J-43](J-43-next-run-waits-for-deletion.md) | Fixed | A store with very many files held up the next run on its machine |
+| [J-41](J-41-unlimited-calls.md) | Fixed | A team could call any agent as often as it liked |
+| [J-40](J-40-dead-runs-fill-a-disk.md) | A limit | The dead runs of two teams can fill a machine's disk |
+| [W-52](W-52-no-revocation.md) | Fixed for teams and the operator | A stolen certificate could not be revoked |
+| [W-55](W-55-metrics-without-a-token.md) | Fixed | The port of `--metrics` had no authentication |
 | [S-14](S-14-template-memory.md) | Fixed | A template of 90 characters exhausted memory |
 | [D-434](D-434-vsock-before-linux-7.md) | Fixed | Before Linux 7.0, a team's store could open a vsock socket through `io_uring` or the 32-bit `socketcall` |
 
@@ -997,6 +1004,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [N-202](N-202-late-reply-to-leader.md) | Fixed | A late reply to `leader` shifted every later reply by one |
 | [L-401](L-401-drain-of-two-million-queues.md) | Fixed | The drain never began once a run had used 1.9 million queues |
 | [L-400](L-400-spill-into-memory.md) | Fixed | A role's temporary files were in memory |
+| [J-87](J-87-stores-disks-not-watched.md) | Fixed | On a fleet, the disks of the store's machines were not watched for room |
+| [L-500](L-500-checker-memory-grows.md) | Fixed | A checker's memory grew with every list, group and unknown write |
+| [L-501](L-501-admitted-on-a-low-estimate.md) | Fixed | A run was admitted on too low an estimate of its disk |
 | [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |
-| J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -4,18 +4,6 @@ Status: open.
 
 These come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
 
-## Security
-
-| Id | What may happen |
-| --- | --- |
-| J-40 = W-51 | The dead runs of two teams can fill a machine's disk. One dead run may keep seven eighths of the reserve until someone deletes it. |
-| J-41 | The rate of a team's calls is not limited. An agent's sweeping, pruning and trimming read a team's manifests of up to 80 MiB, charged to no quota. |
-| J-42 = W-50 | A team can make its role begin a TLS handshake with any port of any machine of the fleet. |
-| J-43 | Deleting a run's files takes time in proportion to their number, while the machine is listed as healthy. A store with millions of files can hold up the next team's run. |
-| J-46 | `result.json` and the nodes' logs keep a store's or an adapter's terminal escapes, which reach a terminal through other programs. |
-| W-52 | All agents share one identity, so root on one machine acts as any agent. A stolen certificate can't be revoked, and lasts a year. |
-| W-55 | The port of `--metrics` has no authentication, and the container image needs `--privileged`. |
-
 ## A correct store blamed
 
 | Id | What may happen |
@@ -35,7 +23,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
 | J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
 | J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
-| J-87 | On a fleet, the disks of the store's machines are not watched for room, so they can fill without the orderly early end. |
 | J-88 | A Jepsen set, counter or bank file is held in memory whole. So is an export to Jepsen's format if a suspect clock went 65 s without an exchange, and in the verifier a register whose excerpt excuses its witness. A night's data could exhaust memory. |
 | J-89 | A run is not archived over a link under 0.53 MB/s, with over about 400,000 files, if two slow machines in a row fail, or if its only copy of a file is damaged. Fetches can exit with 70 for good once a keeper or a disk is gone. |
 | J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
@@ -44,7 +31,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
 | W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
 | W-82 | A correct store gets no pass if its watches lag by over 5%. [The other cases](../exits-and-hosts.md#what-no-tester-can-decide) can't be decided, or were disproved. |
-| W-83 | Memory is not bounded. A checker grew from 170 to 240 MB in two hours at a twentieth of the rate, and to 508 MB after a restart. `check` holds a whole key beyond `--memory`. The verifier can need more `$TMPDIR` than the record. |
+| W-83 | `check` holds a whole key of a history file beyond `--memory`. A checker's memory still grows with the number of violated keys. |
 | W-84 | Losing both controllers with no command attached leaves the run `incomplete`, though its record is judged up to then. Losing both recorders of a stream leaves a gap until the end, though their disks are intact. A checker that is lost late delays the verdict by a whole reading. |
 | W-85 | Many runs that start at once on one machine are refused after 60 s. A path that drops only large packets is never found sick. |
 | W-88 | A hunt that runs have wholly preempted does not resume unless a command is attached. |

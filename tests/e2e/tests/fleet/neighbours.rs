@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use agent::{Reservation, archive};
-use coordination::{Dir, Error, Key, Lease, Needs, RunId};
+use coordination::{Dir, Error, Key, Lease, Member, Needs, RunId, State};
 use e2e::{HostDisk, shell};
 
 use crate::{Fleet, admitted, clock, eventually, nothing_is_left_of, populate, start_node, write};
@@ -145,6 +145,30 @@ async fn as_root_a_team_whose_unarchived_runs_hold_the_reserve_gets_no_new_run_t
     Reservation::release(&red, &reds).await.unwrap();
     archive::Archive::of(&blue, &dead).unwrap().delete(&[]).await.unwrap();
     admitted(&blue, 1).await;
+}
+
+/// Each is its run's only copy, so nothing may remove it but its team or the operator.
+#[tokio::test]
+async fn as_root_a_disk_that_two_teams_dead_runs_have_filled_keeps_them_and_takes_no_run_until_one_is_deleted()
+ {
+    let disk = HostDisk::new(768);
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_RESERVE", "680MiB"), ("FAULTLINE_PROBATION", "2s")]);
+    disk.mount_on(&fleet.data("m1"));
+    let (red, operator, dead) = (fleet.access("team-red"), fleet.access("operator"), RunId::random());
+    add_record(&fleet, &dead, 500);
+    let reds = fleet.data("m1").join("runs/red/dead/record");
+    shell(&format!(
+        "mkdir -p {reds:?}; cd {reds:?}; fallocate -l $(($(df --output=avail . | tail -1) - 1024))K frames"
+    ));
+    let is_sick = async || Member::all(&operator.store).await.unwrap()[0].state() == State::Sick;
+    eventually("the machine is out of service", is_sick).await;
+
+    let mut waiting = Reservation::enqueue(&red, &RunId::random(), 1, Needs::default()).await.unwrap();
+    let refusal = waiting.await_turn(Duration::from_secs(1), |_| ()).await.unwrap_err();
+    assert!(refusal.to_string().contains("fail the disk-"), "{refusal}");
+    archive::Archive::of(&fleet.access("team-blue"), &dead).unwrap().delete(&[]).await.unwrap();
+    waiting.await_turn(e2e::WAIT_LIMIT, |_| ()).await.unwrap();
+    assert!(reds.join("frames").exists());
 }
 
 /// As when its agent was restarted.
