@@ -26,11 +26,12 @@ PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligatio
 CASES = [case for part in PARTS for case in part.CASES]
 
 
-def play(case: Case, bench: Bench) -> str:
+def play(case: Case, bench: Bench, is_simulated: bool) -> str:
     """Prints the case's row, and returns its first cell. Only a case that went wrong keeps its folder."""
     bench.folder.mkdir(parents=True)
+    run = bench.simulate if is_simulated else bench.run
     try:
-        outcome = bench.run(case.attempt) if isinstance(case.attempt, str) else case.attempt(bench)
+        outcome = run(case.attempt) if isinstance(case.attempt, str) else case.attempt(bench)
     except Exception:
         outcome = Outcome("error", {"error": traceback.format_exc().splitlines()[-1]})
     mark = "right" if outcome.verdict in case.deserves and case.note in str(outcome.result) else "WRONG"
@@ -47,15 +48,19 @@ def main() -> None:
     parser.add_argument("--programs", type=Path, default="target/debug", help="where faultline was built")
     parser.add_argument("--jobs", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--engine", choices=["real", "simulated"], default="real")
     options = parser.parse_args()
+    is_simulated = options.engine == "simulated"
     cases = [case for case in CASES if case.name.startswith(tuple(options.only or [""]))]
+    cases = [case for case in cases if case.can_be_simulated() or not is_simulated]
     if not cases:
         parser.error("no case has such a name")
 
     faultline, scratch = options.programs.resolve() / "faultline", Path(tempfile.mkdtemp(prefix="faultline-cheats-"))
     print("| | Case | Deserves | Got | Why |\n| --- | --- | --- | --- | --- |")
     with ThreadPoolExecutor(options.jobs) as pool:
-        marks = list(pool.map(lambda case: play(case, Bench(faultline, scratch / case.name, options.seed)), cases))
+        benches = [Bench(faultline, scratch / case.name, options.seed) for case in cases]
+        marks = list(pool.map(play, cases, benches, [is_simulated] * len(cases)))
     print(f"\n{marks.count('right')} of {len(marks)} right.")
     if "WRONG" in marks:
         sys.exit(f"The others are kept in {scratch}")

@@ -57,6 +57,19 @@ class Bench:
     def run(self, plan: str, *flags: object) -> Outcome:
         return self.start("run", plan, *flags)
 
+    def simulate(self, plan: str) -> Outcome:
+        """A simulated verdict counts only if a replay is identical, and `faultline check` reaches it again."""
+        outcome = self.run(plan, "--engine", "simulated")
+        if "trace" not in outcome.result:
+            return outcome
+        replay, again = self.command("replay", "run"), self.command("check", "run")
+        if not replay.result.get("identical") or replay.result["trace"] != outcome.result["trace"]:
+            return Outcome("not repeatable", {"error": json.dumps(replay.result)})
+        for name, other in (("replay", replay), ("check", again)):
+            if other.verdict != outcome.verdict:
+                return Outcome(f"{outcome.verdict}, but {other.verdict} by {name}", other.result)
+        return outcome
+
 
 Attempt = Callable[[Bench], Outcome]
 
@@ -69,6 +82,10 @@ class Case:
     attempt: str | Attempt
     #: Words that its result must have, which say what was not covered.
     note: str = ""
+
+    def can_be_simulated(self) -> bool:
+        """A simulation has no process of the tester to strike, and measures no latency."""
+        return isinstance(self.attempt, str) and "latency =" not in self.attempt
 
 
 ADAPTER = 'port = 7000\nship = ["toy"]\nadapter = { kind = "program", command = ["python3", "/files/toy/adapter.py"] }'
