@@ -15,6 +15,7 @@ import blame
 import deployments
 import disks
 import killed
+import logged
 import models
 import obligations
 import probing
@@ -22,7 +23,7 @@ import schedules
 import teams
 from case import Bench, Case, Outcome
 
-PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed)
+PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed, logged)
 CASES = [case for part in PARTS for case in part.CASES]
 
 

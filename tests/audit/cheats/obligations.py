@@ -36,15 +36,16 @@ def sparse(model: str, settings: str = "", workload: str = "") -> str:
     return plan.replace("workers = 24\nrate = 400", "workers = 4\nrate = 20")
 
 
-def struck(plan: str, delay: float, kind: str) -> Attempt:
-    """Kills this run's oldest role of a `kind`, so many seconds into the load."""
+def struck(plan: str, delay: float, *kinds: str) -> Attempt:
+    """Kills this run's oldest role of each of the `kinds`, at intervals of `delay` seconds from the load's start."""
 
     def attempt(bench: Bench) -> Outcome:
         with ThreadPoolExecutor(1) as pool:
             run = pool.submit(bench.run, plan)
-            list(await_load(bench, run, delay))
-            roles = [each for each in descendants(command_of(bench).pid) if each.kind == kind]
-            min(roles, key=lambda role: role.flag("--name")).signal(signal.SIGKILL)
+            for kind in kinds:
+                list(await_load(bench, run, delay))
+                roles = [each for each in descendants(command_of(bench).pid) if each.kind == kind]
+                min(roles, key=lambda role: role.flag("--name")).signal(signal.SIGKILL)
             return run.result()
 
     return attempt

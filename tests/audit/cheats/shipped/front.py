@@ -7,6 +7,7 @@ With `until:UNIX_TIME`, a node that starts later has no mode.
 """
 
 import asyncio
+import json
 import time
 from collections.abc import Callable
 
@@ -92,7 +93,14 @@ async def answer(request: Json) -> Json:
     return await correct_answer(request)
 
 
+async def answer_and_log(request: Json) -> Json:
+    reply = await answer(request)
+    if "key" in request and request["f"] != "ack":
+        print(json.dumps({"request": request, "answer": reply, "at": time.time_ns()}), flush=True)
+    return reply
+
+
 if any(mode.startswith("until:") and float(mode.removeprefix("until:")) < time.time() for mode in MODES):
     MODES.clear()
-store.answer = answer
+store.answer = answer_and_log if "logs" in MODES and NODE == 1 else answer
 asyncio.run(store.main())
