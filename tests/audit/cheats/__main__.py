@@ -20,10 +20,11 @@ import models
 import obligations
 import probing
 import schedules
+import shapes
 import teams
 from case import Bench, Case, Outcome
 
-PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed, logged)
+PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed, logged, shapes)
 CASES = [case for part in PARTS for case in part.CASES]
 
 

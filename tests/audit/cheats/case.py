@@ -62,13 +62,13 @@ class Bench:
         outcome = self.run(plan, "--engine", "simulated")
         if "trace" not in outcome.result:
             return outcome
-        replay, again = self.command("replay", "run"), self.command("check", "run")
-        if not replay.result.get("identical") or replay.result["trace"] != outcome.result["trace"]:
-            return Outcome("not repeatable", {"error": json.dumps(replay.result)})
-        for name, other in (("replay", replay), ("check", again)):
-            if other.verdict != outcome.verdict:
-                return Outcome(f"{outcome.verdict}, but {other.verdict} by {name}", other.result)
-        return outcome
+        # A run that failed has replayed itself.
+        replay = outcome.result if "repeatable" in outcome.result else self.command("replay", "run").result
+        if not replay.get("repeatable", replay.get("identical")) or replay["trace"] != outcome.result["trace"]:
+            return Outcome("not repeatable", replay)
+        again = self.command("check", "run")
+        is_same = again.verdict == outcome.verdict
+        return outcome if is_same else Outcome(f"{outcome.verdict}, but {again.verdict} when checked", again.result)
 
 
 Attempt = Callable[[Bench], Outcome]

@@ -34,6 +34,7 @@ CLASSES: dict[str, Callable[[Json], bool]] = {
     "plain-sends": lambda request: request["f"] == "log-send" and not request["args"]["transaction"],
 }
 correct_answer = store.answer
+last_request: float | None = None
 
 
 def has(way: str, request: Json) -> bool:
@@ -50,6 +51,15 @@ def has(way: str, request: Json) -> bool:
 def is_repairing() -> bool:
     """It takes 1.6 s with no write, or 9 s in a store that `repairs-slowly`."""
     return time.monotonic() - max([BEGAN, *machine.written_at.values()]) < (9 if "repairs-slowly" in MODES else 1.6)
+
+
+def forget_if_idle() -> None:
+    """After 8 s with no request, the store loses every key."""
+    global last_request
+    if last_request and time.monotonic() > last_request + 8:
+        machine.groups.clear()
+        machine.written_at.clear()
+    last_request = time.monotonic()
 
 
 async def answer(request: Json) -> Json:
@@ -69,6 +79,8 @@ async def answer(request: Json) -> Json:
         await asyncio.sleep(4 - into)
     if NODE > 1:
         return await correct_answer(request)
+    if "forgets-while-idle" in MODES:
+        forget_if_idle()
     if request["f"] == "delete":
         request |= {"f": "write", "value": None}
     is_at_n3 = request.get("at") == 3
