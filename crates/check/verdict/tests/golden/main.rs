@@ -166,6 +166,28 @@ fn a_crash_has_the_same_signature_as_a_lead_and_is_never_known_if_its_log_is_unr
 }
 
 #[test]
+fn a_simulated_crash_rules_out_a_pass_and_is_blamed_only_after_a_control_has_passed() {
+    use verdict::Verdict::{Invalid, Pass, StoreFailure, Violation};
+    for (control, expected) in
+        [(None, Invalid), (Some(Invalid), Invalid), (Some(Violation), Invalid), (Some(Pass), StoreFailure)]
+    {
+        let mut run = Run::of(["0..30 load", "9 exit n1 SIGABRT"].into_iter());
+        run.facts.plan.engine = plan::Engine::Simulated;
+        run.facts.simulation = Some(verdict::SimulationFacts { control, ..Default::default() });
+        let (result, is_blamed) = (run.result(), usize::from(expected == StoreFailure));
+        assert_eq!(
+            (result.run_verdict.verdict(), result.only_lacks_coverage),
+            (expected, false),
+            "{control:?}"
+        );
+        assert_eq!(
+            [result.failures.len(), result.store_failures.len(), 1 - result.leads.len()],
+            [is_blamed; 3]
+        );
+    }
+}
+
+#[test]
 fn a_reason_of_an_earlier_version_is_no_shortfall() {
     let read = |json| serde_json::from_str::<verdict::Reason>(json).unwrap().is_shortfall();
     assert!(!read(r#"{"verdict": "invalid", "why": "the run was cancelled"}"#));
