@@ -37,10 +37,7 @@ impl MachinePool {
             match machines.iter().position(|(_, guest)| !guest.is_some_and(is_running)) {
                 Some(free) => {
                     let index = machines[free].0.index();
-                    self.cluster.with(|world| {
-                        world.simulation.lose_power(index, 0).map(drop)?;
-                        world.simulation.wipe(index)
-                    })?;
+                    self.cluster.with(|world| world.simulation.wipe(index))?;
                     &mut machines[free]
                 }
                 None => machines.push_mut((self.cluster.add_machine(self.is_offline)?, None)),

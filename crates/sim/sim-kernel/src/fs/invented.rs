@@ -18,7 +18,7 @@ const TREES: [&str; 4] = ["/proc", "/sys", "/dev", "/etc/localtime"];
 /// What every process claims to have in memory.
 const RESIDENT_PAGES: u64 = 4096;
 
-const NODE_FILES: [&str; 26] = [
+const NODE_FILES: [&str; 27] = [
     "/dev/fd",
     "/dev/null",
     "/dev/random",
@@ -41,6 +41,7 @@ const NODE_FILES: [&str; 26] = [
     "/proc/sys/kernel/random/boot_id",
     "/proc/sys/net/core/somaxconn",
     "/proc/sys/vm/overcommit_memory",
+    "/proc/thread-self",
     "/proc/uptime",
     "/sys/devices/system/cpu/online",
     "/sys/devices/system/cpu/possible",
@@ -69,7 +70,14 @@ impl Kernel {
         let descriptors = self.process().descriptors.numbers().map(|fd| format!("/proc/{pid}/fd/{fd}"));
         let of_process = |Pid(pid): &Pid| PROCESS_FILES.map(|name| format!("/proc/{pid}/{name}"));
         let of_processes = self.node().processes.iter().flat_map(of_process);
-        NODE_FILES.map(str::to_owned).into_iter().chain(of_processes).chain(descriptors).collect()
+        let threads = self.process().threads.iter().map(|Pid(thread)| format!("/proc/{pid}/task/{thread}"));
+        NODE_FILES
+            .map(str::to_owned)
+            .into_iter()
+            .chain(of_processes)
+            .chain(descriptors)
+            .chain(threads)
+            .collect()
     }
 
     pub(super) fn invented(&self, viewer: Viewer, path: &[u8]) -> Option<Content> {
@@ -96,6 +104,7 @@ impl Kernel {
             "/etc/nsswitch.conf" => text("passwd: files\ngroup: files\nhosts: files\n"),
             "/etc/resolv.conf" => text(""),
             "/proc/self" => link(viewer.process?.0.to_string()),
+            "/proc/thread-self" => link(format!("{}/task/{}", viewer.process?.0, self.current.thread.0)),
             "/proc/cpuinfo" => {
                 let entry = |cpu| format!("processor\t: {cpu}\nmodel name\t: {}\n\n", cpu::BRAND);
                 text((0..cpus).map(entry).collect::<String>())
@@ -123,20 +132,31 @@ impl Kernel {
                 let rest = path.strip_prefix("/proc/")?;
                 let (pid, name) = rest.split_once('/').unwrap_or((rest, ""));
                 let pid = *node.processes.get(&Pid(pid.parse().ok()?))?;
-                return self.process_file(pid, name);
+                return self.process_file(pid, None, name);
             }
         })
     }
 
-    fn process_file(&self, pid: Pid, name: &str) -> Option<Content> {
+    /// A file in the folder of a process, or of one of its threads.
+    fn process_file(&self, pid: Pid, thread: Option<Pid>, name: &str) -> Option<Content> {
         let process = self.processes.get(pid).filter(|process| process.exit.is_none())?;
         let (Pid(id), parent, threads) =
-            (pid, process.parent.map_or(1, |parent| parent.0), process.threads.len());
-        let program = self.threads[*process.threads.first()?].name.split(|&byte| byte == 0).next()?;
+            (thread.unwrap_or(pid), process.parent.map_or(1, |parent| parent.0), process.threads.len());
+        let program = self.threads[thread.or(process.threads.first().copied())?]
+            .name
+            .split(|&byte| byte == 0)
+            .next()?;
         let program = String::from_utf8_lossy(program);
         let (ticks, bytes) = (process.cpu_time / (10 * MILLISECOND), RESIDENT_PAGES << 12);
         Some(match name {
             "" | "fd" => Content::Directory(None),
+            "task" if thread.is_none() => Content::Directory(None),
+            _ if let (None, Some(rest)) = (thread, name.strip_prefix("task/")) => {
+                let (thread, name) = rest.split_once('/').unwrap_or((rest, ""));
+                let thread =
+                    Some(Pid(thread.parse().ok()?)).filter(|thread| process.threads.contains(thread))?;
+                return self.process_file(pid, Some(thread), name);
+            }
             "exe" => link(process.program.clone()),
             "cmdline" => Content::Text(
                 process.arguments.iter().flat_map(|word| word.iter().copied().chain([0])).collect(),
@@ -156,8 +176,9 @@ impl Kernel {
             )),
             "statm" => text(format!("{RESIDENT_PAGES} {RESIDENT_PAGES} 0 0 0 0 0\n")),
             "status" => text(format!(
-                "Name:\t{program}\nState:\tR (running)\nTgid:\t{id}\nPid:\t{id}\nPPid:\t{parent}\n\
+                "Name:\t{program}\nState:\tR (running)\nTgid:\t{}\nPid:\t{id}\nPPid:\t{parent}\n\
                  Uid:{ids}\nGid:{ids}\nVmRSS:\t{} kB\nThreads:\t{threads}\n",
+                pid.0,
                 bytes >> 10,
                 ids = format!("\t{USER}").repeat(4)
             )),

@@ -30,7 +30,7 @@ fn pooled_shell(pool: &MachinePool, script: &str) -> Guest {
 async fn a_pooled_guest_sees_the_files_of_no_other() {
     let pool = MachinePool::new(&cluster(1));
     for _ in 0..2 {
-        let guests = [(); 2].map(|()| pooled_shell(&pool, "mkdir /tmp/a /data/a && sleep 1"));
+        let guests = [(); 2].map(|()| pooled_shell(&pool, "mkdir /tmp/a /data/a /dev/shm/a && sleep 1"));
         for guest in guests {
             assert_eq!(guest.process.wait().await, Ok(Exit::Code(0)));
         }

@@ -93,6 +93,20 @@ static void listed_processes(void) {
     dprintf(1, "%s", text), kill(child, SIGKILL), SHOW(status_of(child));
 }
 
+static void *describe_thread(void *unused) {
+    char text[512] = {0};
+    int threads = 0, fields = 1;
+    read(open("/proc/thread-self/stat", O_RDONLY), text, sizeof text - 1);
+    for (char *at = text; *at; at++) fields += *at == ' ';
+    DIR *all = opendir("/proc/self/task");
+    for (struct dirent *entry; (entry = readdir(all));) threads += atoi(entry->d_name) > 0;
+    SHOW(atoi(text) == gettid()), SHOW(fields), SHOW(threads);
+    return NULL;
+}
+
 int main(void) {
-    posix_timers(), signal_files(), listed_processes(), timer_with_a_thread();
+    pthread_t thread;
+    posix_timers(), signal_files(), listed_processes();
+    pthread_create(&thread, NULL, describe_thread, NULL), pthread_join(thread, NULL);
+    timer_with_a_thread();
 }
