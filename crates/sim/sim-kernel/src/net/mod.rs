@@ -5,6 +5,7 @@
 
 mod addresses;
 mod connection;
+mod info;
 mod link;
 mod options;
 mod outage;

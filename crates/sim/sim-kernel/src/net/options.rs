@@ -169,6 +169,8 @@ impl Kernel {
                 number(matches!(state, State::Listening { .. } | State::UnixListening { .. }).into())
             }
             ((SOL_SOCKET, SO_PEERCRED), ..) => unix.peer_credentials(),
+            ((IPPROTO_TCP, TCP_INFO), _, State::Udp(_)) => return fail(EOPNOTSUPP),
+            ((IPPROTO_TCP, TCP_INFO), ..) => self.tcp_info(state),
             (_, Some((Shape::Timeout, _)), _) => {
                 time_words(options.get(name), MICROSECOND).map(u64::to_le_bytes).concat()
             }

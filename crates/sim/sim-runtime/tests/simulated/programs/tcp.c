@@ -11,6 +11,11 @@ static int option(int fd, int level, int name) {
     return getsockopt(fd, level, name, &value, &(socklen_t){sizeof value}) ? -1 : value;
 }
 
+static int tcp_state(int fd) {
+    struct tcp_info info;
+    return getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}) ? -1 : info.tcpi_state;
+}
+
 static int set(int fd, int level, int name, int value) { return setsockopt(fd, level, name, &value, sizeof value); }
 static int dial(int fd) { return connect(fd, (struct sockaddr *)&address, sizeof address); }
 
@@ -165,7 +170,18 @@ static void endings(void) {
     SHOW(read(client, bytes, 1));
 }
 
+static void states(void) {
+    reconnect("TCP_INFO");
+    SHOW(tcp_state(socket(AF_INET, SOCK_DGRAM, 0))), SHOW(tcp_state(socket(AF_INET, SOCK_STREAM, 0)));
+    SHOW(tcp_state(listener)), SHOW(tcp_state(client)), SHOW(tcp_state(server));
+    shutdown(client, SHUT_WR), await(server, POLLRDHUP), SHOW(tcp_state(server));
+    while (tcp_state(client) == TCP_FIN_WAIT1) usleep(1000);
+    SHOW(tcp_state(client)), shutdown(server, SHUT_WR);
+    while (tcp_state(server) == TCP_LAST_ACK) usleep(1000);
+    SHOW(tcp_state(server));
+}
+
 int main(void) {
     signal(SIGPIPE, SIG_IGN);
-    listening(), options(), transfers(), endings();
+    listening(), options(), transfers(), states(), endings();
 }
