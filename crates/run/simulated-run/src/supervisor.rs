@@ -20,7 +20,7 @@ use verdict::RunDir;
 
 use crate::agent::SimulatedAgent;
 use crate::process::Report;
-use crate::trace_log::{STEP, TraceLog};
+use crate::trace_log::{STEP, TraceLog, lists_calls};
 use crate::{Pinned, cores, simulator, system_files};
 
 /// The least real time between two statuses that tell of no new phase or failure.
@@ -72,8 +72,11 @@ fn start_threads(run: RunId, run_dir: RunDir) -> Result<()> {
 
 async fn conduct(run: RunId, run_dir: RunDir, pinned: Pinned) -> Result<()> {
     let (plan, on_failure) = (&pinned.inputs.plan, pinned.inputs.on_failure);
-    let spec =
-        ClusterSpec { config: Config::new(plan.seed), shipped: Default::default(), logs: run_dir.logs() };
+    let spec = ClusterSpec {
+        config: Config { lists_calls: lists_calls(), ..Config::new(plan.seed) },
+        shipped: Default::default(),
+        logs: run_dir.logs(),
+    };
     let cluster = Cluster::start(simulator::confined(&pinned, run_dir.folder())?, spec)
         .map_err(|error| Unfit(format!("this machine can't run a simulation: {error:#}")))?;
     let in_process = InProcessRun::start(cluster.clone())?;

@@ -8,11 +8,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use sim_cluster::Cluster;
+use tracing::{Level, enabled, trace};
 use verdict::RunDir;
 
 use crate::FOLDER;
 
 const FILE: &str = "trace.txt";
+const CALLS: &str = "calls";
 pub(crate) const STEP: Duration = Duration::from_millis(100);
 
 pub(crate) struct TraceLog(BufWriter<File>);
@@ -23,8 +25,14 @@ impl TraceLog {
     }
 
     pub fn append(&mut self, time: Duration, cluster: &Cluster) -> io::Result<()> {
+        cluster.take_calls().iter().for_each(|call| trace!(target: CALLS, "{call} {:016x}", call.trace));
         writeln!(self.0, "{:.1} {} {}", time.as_secs_f64(), cluster.counters().calls, hash_of(cluster))
     }
+}
+
+/// Whether the log is to have every call of every guest, as with `FAULTLINE_LOG=calls=trace`. That changes no hash.
+pub(crate) fn lists_calls() -> bool {
+    enabled!(target: CALLS, Level::TRACE)
 }
 
 pub(crate) fn hash_of(cluster: &Cluster) -> String {
