@@ -87,8 +87,8 @@ enum Command {
     Render(render::Arguments),
     /// Check a plan's adapter for bugs that would cause false violations.
     Conform(conform::Arguments),
-    /// Show which faults this machine supports, and how to enable the rest.
-    Doctor,
+    /// Show which faults this machine supports, and whether a plan can be simulated.
+    Doctor(doctor::Arguments),
     /// Print the JSON Schema of a plan or of a result.
     Schema {
         /// What to describe.
@@ -153,7 +153,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => init::run(arguments, output),
         Command::Render(arguments) => render::run(arguments, output),
         Command::Conform(arguments) => conform::run(arguments, output),
-        Command::Doctor => doctor::run(output),
+        Command::Doctor(arguments) => doctor::run(arguments, output),
         Command::Schema { document } => reference::schema(document),
         Command::Completions { shell } => reference::completions(shell, &Arguments::command(), output),
         Command::Man { out } => reference::man(out, Arguments::command(), output),

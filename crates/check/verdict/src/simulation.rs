@@ -16,6 +16,9 @@ pub struct SimulationFacts {
     pub trace: String,
     /// Whether a guest generated code on a processor that can't trap `cpuid`.
     pub may_not_replay: bool,
+    /// Why the simulation ended early, as at a call that is not emulated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<String>,
     /// The CPU time of the simulator, which includes that of the store and its clients.
     pub guests_cpu: Duration,
     /// Whether a replay of the run's failure was identical. `None` if none was made.

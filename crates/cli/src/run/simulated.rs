@@ -160,7 +160,7 @@ async fn control(
 }
 
 /// A run of other `inputs`, with the files that are `pinned`.
-async fn run_quietly(pinned: &Pinned, inputs: Inputs, run_dir: &RunDir) -> Result<RunResult> {
+pub async fn run_quietly(pinned: &Pinned, inputs: Inputs, run_dir: &RunDir) -> Result<RunResult> {
     let quiet = Options { progress: Some(Default::default()), ..Options::default() };
     let (pinned, mut interrupts) = (pinned.pin_with(inputs, run_dir)?, Interrupts::catch(Mode::Local, None)?);
     conduct(&pinned, &RunId::random(), &quiet, run_dir, &mut interrupts).await

@@ -133,6 +133,7 @@ impl SimulatedAgent {
         SimulationFacts {
             trace: trace_log::hash_of(&self.cluster),
             may_not_replay: self.cluster.may_not_replay(),
+            failure: self.cluster.failure().map(|(_, failure)| failure.to_string()),
             guests_cpu: simulator::cpu_of_descendants(),
             ..SimulationFacts::default()
         }

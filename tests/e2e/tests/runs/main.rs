@@ -38,6 +38,7 @@ mod saved_disks;
 mod segments;
 mod shaped_loads;
 mod simulated;
+mod simulated_stores;
 mod speed;
 mod store_failures;
 mod stores;

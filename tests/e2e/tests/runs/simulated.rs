@@ -32,7 +32,7 @@ fn replay(folder: &Path, code: u8) -> Value {
 }
 
 #[track_caller]
-fn assert_replays(outcome: &Outcome) {
+pub fn assert_replays(outcome: &Outcome) {
     let replayed = replay(&outcome.folder(), outcome.verdict().exit_code());
     assert_eq!(
         (&replayed["identical"], replayed["trace"].as_str()),
@@ -220,6 +220,31 @@ fn a_store_starts_from_the_disks_that_a_simulated_run_saved() {
     second.assert_pass();
     assert!(second.result.run_verdict.keys().total > first.result.run_verdict.keys().total);
     assert_replays(&second);
+}
+
+/// What `faultline doctor` says of simulating the plan.
+fn doctor(setup: Setup) -> Value {
+    let examined = output(faultline().args(["doctor", "--json"]).arg(setup.path("plan.toml")));
+    serde_json::from_str::<Value>(&examined).unwrap()["simulation"].take()
+}
+
+#[test]
+fn the_doctor_replays_a_store_that_can_be_simulated_and_names_the_programs_that_are_not_shipped() {
+    let found = doctor(starting_with("", KILL_ALL));
+    assert!(found["can_simulate"] == true && found["replayed_identically"] == true, "{found:#}");
+    assert!(found["replay_limits"].to_string().contains("does not ship sh."), "{found:#}");
+}
+
+#[test]
+fn the_doctor_says_why_a_store_cannot_be_simulated() {
+    for (setup, cause) in [
+        (starting_with("[ -e /data/ran ] && ipcmk -Q; touch /data/ran", KILL_ALL), "called msgget"),
+        (starting_with("cat /proc/diskstats || exit", KILL_ALL), "with no faults"),
+        (Setup::new("store.objectives.latency = '100ms'"), "an objective for latency"),
+    ] {
+        let found = doctor(setup);
+        assert!(found["can_simulate"] == false && found["problem"].to_string().contains(cause), "{found:#}");
+    }
 }
 
 #[test]

@@ -7,12 +7,16 @@ use history::Anomaly;
 use verdict::Verdict;
 
 fn run(example: &str) -> Outcome {
+    run_with(example, &[])
+}
+
+pub fn run_with(example: &str, flags: &[&str]) -> Outcome {
     let examples = repository("examples");
     // The plan is run from a scratch folder, so what it ships is no longer beside it.
     let plan = fs::read_to_string(examples.join(example)).unwrap();
     let plan = plan.replace("\"adapters/", &format!("\"{}/adapters/", examples.display()));
     let plan = plan.replace("\"../", &format!("\"{}/../", examples.display()));
-    let outcome = Setup::exactly(&plan).flags(&["--seed", "1"]).finish();
+    let outcome = Setup::exactly(&plan).flags(&["--seed", "1"]).flags(flags).finish();
     let faults = &outcome.result.faults;
     assert!(!faults.is_empty() && faults.iter().all(|fault| fault.confirmed), "{faults:#?}");
     outcome

@@ -1,21 +1,45 @@
-//! `faultline doctor`: which faults this machine supports, and how to enable the rest.
+//! `faultline doctor`: which faults this machine supports, and how to enable the rest. Given a plan, it also says whether
+//! that can be simulated.
 
+mod simulation;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstyle::AnsiColor;
 use nix::sys::resource::{Resource, getrlimit};
+use plan::{Engine, Overrides, Plan};
 use serde::Serialize;
 
+use self::simulation::Simulability;
+use crate::exit::usage;
 use crate::output::Output;
 
 /// A driver may hold a connection from each of its workers to each node.
 const OPEN_FILES_WANTED: u64 = 8192;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Also try this plan on the simulated engine, and name any call that its store lacks there.
+    #[arg(value_name = "PLAN")]
+    plan: Option<PathBuf>,
+
+    /// The seed for the plan's faults and drawn variables [default: the plan's, or a new one].
+    #[arg(long, value_name = "N", requires = "plan")]
+    seed: Option<u64>,
+
+    /// Set one of the plan's variables. May be repeated.
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = crate::flags::variable, requires = "plan")]
+    vars: Vec<(String, String)>,
+}
 
 #[derive(Serialize)]
 struct Examination {
     /// Whether a plan can be run at all.
     can_run: bool,
     abilities: Vec<Ability>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    simulation: Option<Simulability>,
 }
 
 #[derive(Serialize)]
@@ -27,7 +51,10 @@ struct Ability {
 }
 
 /// Exits with 2 if no plan could run here, as `faultline run` would.
-pub fn run(output: Output) -> anyhow::Result<ExitCode> {
+pub fn run(Arguments { plan, seed, vars }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    // What the simulated engine refuses is an answer, and no error.
+    let overrides = Overrides { seed, vars, engine: Some(Engine::Real), ..Overrides::default() };
+    let plan = plan.map(|file| Plan::load(&file, &overrides)).transpose().map_err(usage)?;
     let mut abilities = match sandbox::gain_privilege() {
         Ok(()) => tried(&sandbox::Host { init: std::env::current_exe()?, hidden: Vec::new() }),
         Err(error) => vec![Ability::new("namespaces", "every run", Err(format!("{error:#}")))],
@@ -35,7 +62,14 @@ pub fn run(output: Output) -> anyhow::Result<ExitCode> {
     let can_run = abilities[0].problem.is_none();
     abilities.push(Ability::new("open files", "thousands of workers", open_files()?));
 
-    let examination = Examination { can_run, abilities };
+    let examine = |plan| {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(simulation::examine(&plan))
+    };
+    let simulation = plan.filter(|_| can_run).map(examine).transpose()?;
+    let examination = Examination { can_run, abilities, simulation };
     output.print(&examination, || examination.render())?;
     Ok(if can_run { ExitCode::SUCCESS } else { ExitCode::from(verdict::EXIT_USAGE) })
 }
@@ -105,10 +139,14 @@ impl Examination {
             (false, _) => "This machine can't run plans. `faultline check` needs none of this.",
         };
         format!(
-            "  {:<5}{:<12}needed for\n{}\n{upshot}\n",
+            "  {:<5}{:<12}needed for\n{}\n{upshot}\n{}",
             "has",
             "ability",
-            self.abilities.iter().map(Ability::render).collect::<String>()
+            self.abilities.iter().map(Ability::render).collect::<String>(),
+            self.simulation
+                .as_ref()
+                .map(|simulation| format!("\n{}", simulation.render()))
+                .unwrap_or_default()
         )
     }
 }
