@@ -53,7 +53,7 @@ The limits were 10.4 for the short hunts and 8.6 for the long, so 10.5 serves bo
 | `follower-reads` | The same | 10 | 0 | 2, for a second signature that the base had not shown |
 | `replay-skips-log` | The same | 10 | 0 | 10, with exit 3 |
 
-The last two rows are the gate's older rules, and miss the goal of 19 in 20. Exit 3 is for a known bug that leaves too little of the history checked.
+The last two rows missed the goal of 19 in 20, which [the next section](#an-unchanged-build) takes up. Exit 3 is for a known bug that leaves too little of the history checked.
 
 Most pairs stay hidden in a short hunt, because two bugs that lose writes at a restart look alike from outside. Our wrong guesses:
 
@@ -62,6 +62,25 @@ Most pairs stay hidden in a short hunt, because two bugs that lose writes at a r
 - **That keys are independent.** One power loss spoils a thousand at once. So an episode gives only a few sightings, and a rate counts only each run's first.
 
 We did not build a control run with no faults. It would prove that a bug needs none, but it doubles a short hunt, and the base would need one too.
+
+## An unchanged build
+
+`bench/gate` makes ten gates of 25 s for each of five seeded bugs, with the default mix, on a debug build and three busy cores. Each row has new seeds.
+
+| Rules | Earlier hunt | Exit 0 | Exit 3 | A second signature | The earlier hunt had found nothing |
+| --- | --- | ---: | ---: | ---: | ---: |
+| A violated key counts as checked if a tenth of its operations at most are wrong | 25 s | 38 of 50 | 5 | 5 | 2 |
+| The three changes below | 25 s | 38 of 50 | 0 | 5 | 7 |
+| The same | 100 s | **50 of 50** | 0 | 0 | 0 |
+
+- **The legal replies of violated keys count as checked,** in a gate only ([L-601](bugs/L-601-known-bug-on-hot-keys-stops-the-gate.md)). That ended every exit 3.
+- **A hunt's runs search their violated keys.** Only a plan with a known violation did, so the gate looked harder than its base had, and found more in the same build. This was not measured alone.
+- **A stale read or a lost update is compared with the base's lost writes,** since one loss is named by whatever meets it first. Three stops of the first row were `lost-update`, and none of the second.
+
+A hunt of 25 s has about six episodes, and missed `late-invalidation` altogether in 6 of 11 tries. A failure that the base never showed can't be told from a new one, so no rule can let those gates through. The base needs more time, which is cheap, since one base serves many commits.
+
+The second signatures that remain were `aborted-read` beside a heavy loss, and `lost-write` beside stale reads. We did not excuse the latter. Three replicas that lag together look like a loss, but a gate that took a loss for a known stale read would pass the graver bug.
+Most of those `lost-write`s rest on a second node's stale read seconds later, after other writes. Ignoring such reads would name more keys rightly, and would make the signature rarer and so stop more gates. That was not changed.
 
 ## A minimum of episodes
 

@@ -52,4 +52,5 @@ A black-box tester could decide each of these, and `limits.md` lists them.
 
 - **Shards that the adapter does not place keys in.** Nothing can aim at them.
 - **A limit inside one doubling of the size.** The band is met by its smaller values.
+- **Hangs in a partition's first second.** A node that forwards across the cut holds its requests, and a client that ignores its timeout then hangs as it would at a damaged reply. The client is the only one that can read its protocol, and it says nothing.
 - **A product of two dimensions,** such as large values on one shard. It is caught only if the load sends one, whose retry then keeps its size.

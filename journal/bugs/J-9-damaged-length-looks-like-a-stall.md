@@ -12,4 +12,6 @@ Status: open.
   `known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost` shows the first.
 - **Counting bytes below the adapter is not enough.** Bytes that come after a request and complete no reply are also what HTTP/2's window updates, NATS's pings and the first steps of a transaction look like. And nothing below a program says which connection has which request.
   A relay that keeps each connection's unparsed tail would work for the built-in protocols, at the cost of a copy of every byte.
+- **What that relay would take.** The NATS and ZooKeeper libraries dial for themselves, so each of their requests would cross two more sockets. Each of five protocols also needs its own rule for a tail that no correct prefix can have, such as one that ends in PostgreSQL's `ReadyForQuery`. It has not been built.
+  Meanwhile no client gets a wrong value from such a reply. The call counts as unanswered, as if the store had dropped it, and later bytes that complete the frame are decoded and checked.
 - **What can't be known.** A RESP array whose count is too great is a prefix of a correct reply.
