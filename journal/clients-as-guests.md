@@ -66,3 +66,8 @@ The last two show the weak spot: a missing call is named, but a missing file of 
 `doctor` first reported that replays of ZooKeeper, Garage and Valkey differed, and the difference vanished whenever every call was logged. The guesses were the search for busy waits,
 the length of the folder's name, the free disk and stalls of the supervisor, and a test of each found identical traces. The cause was the `timeout` command around the experiment:
 its SIGTERM cancelled the trial in progress, as it cancels any run, and `doctor` compared the cancelled replay with its run. A signal now ends `doctor`.
+
+## The one run that failed
+
+Of 44 first runs, two lacked the files and the option above, and one more did not pass: `etcd-all` ended in a store failure. Its log shows etcd 3.4.23 starting while every read failed with `EIO`.
+etcd renamed each of its snapshots to `.broken`, and every later start ended with `wal: slice bounds out of range`. The renames are etcd's own, so the emulator is not suspected. It has not been tried on the real engine.
