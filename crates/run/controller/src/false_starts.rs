@@ -13,9 +13,9 @@ use results::{Exit, Phase};
 use tokio::time::{sleep, timeout};
 use verdict::Load;
 
+use crate::first_start::NotUp;
 use crate::replacement::Replacement;
 use crate::run::Run;
-use crate::startup::NotUp;
 
 /// A host that disturbs so many starts in a row will disturb the next.
 const MAX_FALSE_STARTS: usize = 4;

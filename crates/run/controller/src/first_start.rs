@@ -6,6 +6,7 @@
 //! A start that then fails may only show that the plan is wrong. So the cluster is [set up again](crate::false_starts) with
 //! no crash, and the store is blamed only if that start succeeds. The run then goes on as any other.
 
+use std::fmt;
 use std::time::Duration;
 
 use agent::Agent;
@@ -31,6 +32,16 @@ const LAST_STEP: f64 = 60.0;
 const TRIGGER: u64 = 0;
 /// The stream of random numbers, which nothing else draws from the run's seed.
 const STREAM: u64 = 0xf5 << 56;
+
+/// Why the store did not come up. Any other error of a start is the tester's.
+#[derive(Debug)]
+pub(crate) struct NotUp(pub String);
+
+impl fmt::Display for NotUp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
 
 /// The nodes to crash, each with its own step.
 fn draw(plan: &Plan) -> Vec<(NodeId, Trigger)> {

@@ -1,6 +1,5 @@
 //! The first phase of a run: starting the store, and waiting until it serves.
 
-use std::fmt;
 use std::time::Duration;
 
 use agent::{Place, RelativePath};
@@ -15,21 +14,12 @@ use sandbox::Action;
 use tokio::time::sleep;
 
 use crate::false_starts::InterruptedSetup;
+use crate::first_start::NotUp;
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::world::blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Why the store did not come up. Any other error of a start is the tester's.
-#[derive(Debug)]
-pub(crate) struct NotUp(pub String);
-
-impl fmt::Display for NotUp {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
-}
 
 impl Run {
     pub(crate) async fn start_store(&self) -> Result<()> {
