@@ -13,7 +13,7 @@ etcd's issue 20271 needs a defragmentation while that member applies a snapshot.
 | How does a request meet a step of 1 ms? | Two times in three, the node's syncs are slowed from that step on | Freezing the node until the action arrives. A frozen node accepts no request |
 | Which runs of a hunt owe the declared actions? | The first that declares each | All. Three changes of members took 42 s of one run of 60 s, on a busy machine, and single actions took every third turn after that |
 
-A plan without actions draws the same episodes as before, so the scores in `bench/blind` do not depend on this.
+A plan without actions draws neither, so `bench/blind`, whose plans have none, can't measure this.
 
 ## A wrong guess
 

@@ -400,6 +400,7 @@ The letter of an id names the review that found the bug.
 
 | Bug | Status | What happened |
 | --- | --- | --- |
+| [L-700](L-700-one-node-uses-up-a-clusters-share.md) | Fixed | In a hunt, runs with one node used up a cluster's share of restarts and actions |
 | [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
 | [D-2](D-2-keeper-fails-an-archive.md) | Fixed | A keeper's upkeep could fail `fleet fetch --archive` |
 | [D-3](D-3-lock-window-without-a-read.md) | Fixed | A correct lock store's run could end `invalid`, with "no read succeeded" after a heal |

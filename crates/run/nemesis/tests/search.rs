@@ -423,6 +423,15 @@ fn short_runs_that_pass_on_what_they_learned_cover_more_than_runs_that_do_not() 
 }
 
 #[test]
+fn the_restarts_of_a_run_with_one_node_leave_a_cluster_its_own() {
+    let (alone, mut cluster, mut learned) =
+        (plan(1, 1, "kinds = 'all'"), plan(2, 3, "kinds = 'all'"), Learned::default());
+    learned.add(&alone, &episodes(&alone, 100, HOUR, Duration::from_millis(300)));
+    learned.pass_to(&mut cluster.faults.prior);
+    assert!(scripts(&cluster, 30).iter().any(|script| script.name == "restart"));
+}
+
+#[test]
 fn another_build_has_its_elections_measured_again() {
     let mut plan = plan(1, 3, "kinds = 'all'");
     let mut learned = Learned::default();

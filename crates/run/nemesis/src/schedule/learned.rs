@@ -27,6 +27,8 @@ pub struct Learned {
     build: BTreeMap<String, String>,
     pub(super) election: Option<Duration>,
     pub(super) choices: Tally,
+    /// Those of runs with one node, which can draw only a few families. In a cluster's tally they would use up the share of those.
+    choices_alone: Tally,
     pub(super) events: BTreeSet<String>,
     pub(super) routine_events: Vec<String>,
     pub(super) transitions: Transitions,
@@ -38,7 +40,15 @@ impl Learned {
     pub(super) fn of(plan: &Plan) -> Learned {
         let learned: Learned = serde_json::from_str(&plan.faults.prior.learned).unwrap_or_default();
         let election = learned.election.filter(|election| *election <= plan.store.ready.heal);
-        Learned { election, ..learned }.for_build(plan.store.build_digests())
+        Learned { election, ..learned }.for_build(plan.store.build_digests()).swapped_if_alone(plan)
+    }
+
+    /// Exchanges the two tallies if `plan` has one node, since a run reads and writes only `choices`.
+    fn swapped_if_alone(mut self, plan: &Plan) -> Learned {
+        if plan.store.nodes == 1 {
+            std::mem::swap(&mut self.choices, &mut self.choices_alone);
+        }
+        self
     }
 
     /// Another build may have other timeouts, files and log lines, and has yet to be tried at any of them. A transition
@@ -50,7 +60,8 @@ impl Learned {
         let is_current =
             |each: &Transition| each.steps.iter().any(|step| self.transitions.has_seen(&step.event));
         self.covered.transitions.retain(is_current);
-        Learned { build, choices: self.choices, covered: self.covered, ..Learned::default() }
+        let Learned { choices, choices_alone, covered, .. } = self;
+        Learned { build, choices, choices_alone, covered, ..Learned::default() }
     }
 
     /// What the `episodes` of one finished run of `plan` add to a corpus.
@@ -66,11 +77,13 @@ impl Learned {
             build: plan.store.build_digests(),
             election: knowledge.measured_election_time().map(whole_milliseconds),
             choices: knowledge.choices,
+            choices_alone: Tally::default(),
             events: knowledge.events,
             routine_events: knowledge.routine_events,
             transitions,
             covered: AllRuns::of_one(Transition::all_in(episodes)),
         }
+        .swapped_if_alone(plan)
     }
 
     /// Counts are added, in whatever order the runs come. Of the store's timing and build, the `later` one's are kept.
@@ -78,6 +91,7 @@ impl Learned {
         *self = std::mem::take(self).for_build(later.build);
         self.election = later.election.or(self.election);
         self.choices.merge(later.choices);
+        self.choices_alone.merge(later.choices_alone);
         self.events.extend(later.events);
         if !later.routine_events.is_empty() {
             self.routine_events = later.routine_events;
