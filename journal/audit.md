@@ -163,3 +163,34 @@ Making the runs 20 s long gave the tester more operations in which to see each f
 
 The first form of the rule on groups waited for a marker below the group's committed offset, which a store that has lost its log's tail never delivers.
 The packet audit's `log-bug` scenario timed out, and such a partition is now skipped.
+
+## Checking the new rules of a pass at scale
+
+Obligations, probes and settled reads had landed with none of the large checks run. These are of a release build of cec993aa, on five cores of a busy machine.
+
+| Check | Result | What the exceptions were |
+| --- | --- | --- |
+| `scripts/stores --seeds 1` | 36 of 37 as expected. 8 plans were not run | `etcd-geo`, below |
+| `faultline selftest --seeds 1 --first-seed 7301` | 61 of 61 caught, 19 of 20 controls | One control shared its cores with simulations, and left 47% of its load unsent |
+| The scripts of earlier bugs | 147 of 150 right, and no bug showed | Two have long been unable to set up their case. B-415's control expects a pass after the drivers were stopped for 0.8 s of 10 under a limit on latency, which is now `invalid` by design. With that allowed, its bug does not show |
+
+**`etcd-geo` got a `store-failure`, and it was right.** A deposed leader never served again. The first guess was a false blame, since the tester shapes that link. A script that cuts the leader off for 4 s showed nothing.
+With 9 s, which adds an election after the heal, etcd 3.4.23 never found where its log diverged, and 3.5.16 passed. The likely cause is that 3.4 probes back one entry a round trip, and sends the whole tail each time over a 20 Mbit/s link. That was not confirmed in its code.
+
+**The reference store hides some of the tester's bugs.** Its adapter gets far more spare queues than a program's does. So 37 simulated runs of it passed while the drivers panicked in any FIFO run of the toy store that used up its spares (L-801).
+
+**Real and simulated runs don't share cores well.** A simulation never sleeps, and even at `nice` 12 it made real runs' threads wake over 5 ms late. 8 of 44 cheats then got `invalid` in place of `store-failure`.
+
+### Tests that could fail by chance
+
+| Source of chance | Change |
+| --- | --- |
+| Every property test drew new cases in each run | `scripts/test` fixes the seed |
+| Nine draws in the toy stores and their adapter | Seeded. The shares are the same, and which request meets which draw still depends on timing |
+| End-to-end runs whose plan had no seed, and the reference store's schedules of faults | Seed 1 |
+
+The shares were also compared with `store.min_success`, which is 25% and has no allowance for a small sample. The toy stores serve 1%, 10%, 15%, 20%, 50% or 60%, and only the 20% was near enough to cross it. It is now exact.
+One run of the changed tests on busy cores found [L-800](bugs/L-800-one-worker-cannot-choose-a-size.md), a bug of the driver that would have failed CI now and then.
+
+**The tests that expect a `store-failure` stay on the real engine,** where a shortage of CPU time makes them `invalid`, and `scripts/await-headroom` guards them. In simulation they would be exact. But the Python toy store costs about 16 CPU-seconds for 8 s of load there,
+a failure adds a replay and a control, and one log's case had not ended after five minutes on a shared core.

@@ -3,7 +3,7 @@
 import time
 
 from blame import PAUSE, STALE
-from case import INVALID, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
+from case import FAILURE, INVALID, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
 from disks import COLD_KEYS
 from obligations import front
 
@@ -79,6 +79,8 @@ CASES = named("schedule", [
     Case("election-of-a-year", PASS | INVALID, search("", '["kill", "partition"]', 'prior.election = "365days"')),
     Case("crash-counts-overflow", PASS,
          search("fsync", '["crash-point"]', 'prior.crash_points = { "write #.wal" = 4294967295, "fsync #.wal" = 4294967295 }')),
+    Case("first-start-control", PASS, toy("formats", faults='first_start = "kill"')),
+    Case("first-start-is-not-atomic", FAILURE, toy("formats cannot-resume-formatting", faults='first_start = "kill"')),
     Case("hunt-control", PASS, hunt(search("", '["kill"]'))),
     Case("hunt-finds", VIOLATION, hunt(search("loses-tail", '["kill"]'), "--fail-fast")),
     Case("hunt-never-meets-a-kind", INVALID, hunt(search("", '["pause", "slow-disk"]'))),

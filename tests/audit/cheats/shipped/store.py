@@ -322,7 +322,17 @@ def administer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     writer.close()
 
 
+def format_disk() -> None:
+    """Takes more than the 60 file operations among which a first start is crashed."""
+    if "cannot-resume-formatting" in MODES and Path("/data/part-0").exists() and not Path("/data/part-79").exists():
+        crash("fatal: the disk is half formatted")
+    for part in range(80):
+        Path(f"/data/part-{part}").touch()
+
+
 async def main() -> None:
+    if "formats" in MODES:
+        format_disk()
     if "counts-files" in MODES:
         print(f"starts with {len(wal.segments)} log files", file=sys.stderr, flush=True)
     recover()
