@@ -192,5 +192,5 @@ With 9 s, which adds an election after the heal, etcd 3.4.23 never found where i
 The shares were also compared with `store.min_success`, which is 25% and has no allowance for a small sample. The toy stores serve 1%, 10%, 15%, 20%, 50% or 60%, and only the 20% was near enough to cross it. It is now exact.
 One run of the changed tests on busy cores found [L-800](bugs/L-800-one-worker-cannot-choose-a-size.md), a bug of the driver that would have failed CI now and then.
 
-**The tests that expect a `store-failure` stay on the real engine,** where a shortage of CPU time makes them `invalid`, and `scripts/await-headroom` guards them. In simulation they would be exact. But the Python toy store costs about 16 CPU-seconds for 8 s of load there,
-a failure adds a replay and a control, and one log's case had not ended after five minutes on a shared core.
+**A real test that expects a `store-failure` fails when the host takes the CPU,** since the run is then rightly `invalid`. One CI run lost four that way.
+The read-only shard of 16 models is now simulated, where no host can interfere. That costs 15 to 27 CPU-seconds a run, and each test adds a replay and a control. The other tests of that kind are still real. A store that fails with no fault cannot be blamed in simulation, since its control fails too.

@@ -966,6 +966,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-202](K-202-retired-locks-are-never-fenced.md) | Fixed | Fencing was never tested on a lock that had retired |
 | [K-203](K-203-refused-acknowledgements-pass.md) | Fixed | A queue that refused every acknowledgement for longer than its limit passed |
 | [K-204](K-204-poll-ends-a-consumers-wait.md) | Fixed | A log that refused every consumer for longer than its limit passed |
+| [L-802](L-802-first-start-never-crashed.md) | Open | A plan with `faults.first_start` can pass with no crash in the first start |
+| [L-803](L-803-hung-class-looks-like-chance.md) | Open | A class of request that hangs can be `invalid` in place of a store failure |
 | [K-205](K-205-refused-class-looks-like-chance.md) | Fixed | A store that refuses one class of request may be only `invalid` |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
