@@ -41,6 +41,12 @@ gets there as soon. If keys were left out, the final reads wait for the whole re
 The benchmark's generator, which holds 150 MB, took 3.8 GB. Operations are aligned to cache lines, and glibc can't reuse a freed block for an aligned one of the same size, so each batch left a hole among the small allocations.
 A checker allocates its batches in the same way. It now maps blocks from 128 KiB up: after a tenth of a night of registers that took it from 340 to 205 MiB, with the same 36 s of CPU.
 
+## What is left
+
+- A list costs a checker 8 µs an operation, a register 1. The profile is flat: an eighth in `malloc`, and a tenth in hashing each list that is read. So a late replacement takes about an hour, which is also the controller's limit on waiting for it.
+- A log's final reads poll each partition of a topic in turn. In a run of 880,000 operations on a loaded machine they went at about 1,400 a second, and had not ended after two minutes.
+- `faultline-verify` was run in parts only on small folders. Its memory for a night is worked out from the types, and was not measured.
+
 ## A night of registers
 
 `cargo run --release -p analysis --example live-night register`, once, on a loaded machine. A second reading resumed from a checkpoint of 113 MiB at 80%, and was dropped at 90%.
