@@ -253,7 +253,8 @@ async fn as_root_a_hunt_learns_of_a_crash_just_before_its_run_was_cut_off() {
     let red = fleet.access("team-red");
     let Loan { hunt, .. } = loan_of(&red).await;
     await_runs_under_way(&red, &hunt, 1).await;
-    let machine = ledger(&red, &hunt).await["under_way"]["1"]["machine"].as_str().unwrap().to_owned();
+    let agent = ledger(&red, &hunt).await["under_way"]["1"]["machine"].as_str().unwrap().to_owned();
+    let machine = agent.split_once('/').unwrap().0.to_owned();
     let scratch =
         fs::read_dir(fleet.data(&machine).join(".scratch")).unwrap().next().unwrap().unwrap().path();
     let log = |name: &str| fs::read_to_string(scratch.join("runs/1/logs").join(name)).unwrap_or_default();

@@ -103,7 +103,7 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<
         RunEvent::Health(HealthEvent::AdapterWaits { delay }) => Some(delay),
         _ => None,
     });
-    if let Some(delay) = delay.filter(|_| is_below(workload.min_rate.max(TESTERS_MIN_SHARE))) {
+    if let Some(delay) = delay.filter(|_| is_below(TESTERS_MIN_SHARE) && !is_below(workload.min_rate)) {
         return Some(format!(
             "only {:.0} of the plan's {} op/s were sent while no fault was in force, and the adapter's program spent \
              {delay:.0?} or more of a call on its own, which was most of the call. Remove its waits, raise workload.workers or \

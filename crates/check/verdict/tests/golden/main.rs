@@ -49,7 +49,7 @@ scripts! {
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, controls, slews, objectives, known_misses, obligations,
+        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay,
     ],
 }
 
