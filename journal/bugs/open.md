@@ -14,6 +14,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
+| L-602 | After a load through a program fell short, a driver's first calls go one at a time ([J-19](J-19-sleeping-adapter-passes.md)). Up to three that hang hold the rest for a timeout each, while the store's limit runs, so a correct store may be `invalid`. Ending that measurement at a call that lasts an eighth of `ready.heal` should fix it. |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
