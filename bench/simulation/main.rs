@@ -54,6 +54,8 @@ enum Measure {
         #[arg(long, default_value_t = 60)]
         seconds: u64,
     },
+    /// The calls and traps of one virtual second under load, by name.
+    Calls,
     /// Repeats one seed with faults, on each core in turn. Every second run shares its core with a busy loop.
     Replays {
         #[arg(default_value_t = 100)]
@@ -85,6 +87,7 @@ fn main() {
     };
     match options.measure {
         Measure::Speed { seconds } => speed(|| start(options.seed), seconds, options.rate),
+        Measure::Calls => calls(Cluster::start(&store, &programs, &Config { lists_calls: true, ..Config::new(options.seed) }), options.rate),
         Measure::Replays { count } => replays(count, || run_with_faults(options.seed).rig.simulation.trace()),
         Measure::Seeds { count } => {
             pin_to_current_core().unwrap();
@@ -119,6 +122,15 @@ fn speed<'a>(start: impl Fn() -> Cluster<'a>, virtual_seconds: u64, rate: u32) {
     println!("{served} operations served; {counters:?}");
     println!("start-up: {start_up:.2} CPU-seconds; the supervisor's share: {:.0}%", 100.0 * supervisor / all);
     println!("{:.1} virtual seconds per CPU-second, with start-up", virtual_seconds as f64 / all);
+}
+
+fn calls(mut cluster: Cluster, rate: u32) {
+    cluster.load(seconds(5), rate);
+    cluster.rig.simulation.take_calls();
+    cluster.load(seconds(1), rate);
+    let mut counts = BTreeMap::<String, usize>::new();
+    cluster.rig.simulation.take_calls().into_iter().for_each(|call| *counts.entry(call.name).or_default() += 1);
+    counts.iter().for_each(|(name, count)| println!("{count:6} {name}"));
 }
 
 fn replays(count: usize, run: impl Fn() -> u64) {
