@@ -87,7 +87,10 @@ fn main() {
     };
     match options.measure {
         Measure::Speed { seconds } => speed(|| start(options.seed), seconds, options.rate),
-        Measure::Calls => calls(Cluster::start(&store, &programs, &Config { lists_calls: true, ..Config::new(options.seed) }), options.rate),
+        Measure::Calls => calls(
+            Cluster::start(&store, &programs, &Config { lists_calls: true, ..Config::new(options.seed) }),
+            options.rate,
+        ),
         Measure::Replays { count } => replays(count, || run_with_faults(options.seed).rig.simulation.trace()),
         Measure::Seeds { count } => {
             pin_to_current_core().unwrap();
@@ -129,7 +132,12 @@ fn calls(mut cluster: Cluster, rate: u32) {
     cluster.rig.simulation.take_calls();
     cluster.load(seconds(1), rate);
     let mut counts = BTreeMap::<String, usize>::new();
-    cluster.rig.simulation.take_calls().into_iter().for_each(|call| *counts.entry(call.name).or_default() += 1);
+    cluster
+        .rig
+        .simulation
+        .take_calls()
+        .into_iter()
+        .for_each(|call| *counts.entry(call.name).or_default() += 1);
     counts.iter().for_each(|(name, count)| println!("{count:6} {name}"));
 }
 

@@ -1,10 +1,13 @@
 //! A guest can take over its simulator, so these tests put a script that misbehaves in the simulator's place.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use fault_protocol::Party;
+use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use sim_protocol::{Answer, Report, write_message};
 use sim_supervisor::*;
 
@@ -97,6 +100,50 @@ fn a_guest_has_only_its_own_environment_and_descriptors_and_cannot_change_the_ho
     let touch = rig.spawn(0, Role::Store, "touch /programs/new");
     assert_eq!(rig.await_exit(touch), Ok(Exit::Code(1)));
     assert!(rig.transcript(touch).contains("Read-only file system") && !programs.path("new").exists());
+}
+
+/// The ids of a process and of its children.
+fn family(pid: &str) -> Vec<String> {
+    let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+    [pid].into_iter().chain(children.split_whitespace()).map(str::to_owned).collect()
+}
+
+/// Whether any of the process's writable memory has the bytes. Of a larger mapping, only the first 64 MiB are searched.
+fn memory_has(pid: &str, bytes: &[u8]) -> bool {
+    let (maps, memory) =
+        (fs::read_to_string(format!("/proc/{pid}/maps")).unwrap(), File::open(format!("/proc/{pid}/mem")));
+    let memory = memory.unwrap();
+    maps.lines().filter(|line| line.contains(" rw")).any(|line| {
+        let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
+        let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+        let mut contents = vec![0; (end - start).min(64 << 20) as usize];
+        memory.read_exact_at(&mut contents, start).is_ok() && memchr::memmem::find(&contents, bytes).is_some()
+    })
+}
+
+/// A guest is a fork of the simulator, so it is the simulator's `exec` that must leave all of this behind.
+#[test]
+fn no_process_of_a_simulation_has_the_supervisors_memory_environment_or_descriptors() {
+    let (programs, folder) = (Programs::build(&[]), tempfile::tempdir().unwrap());
+    let key = std::hint::black_box(format!("the key in {}", folder.path().display()));
+    let record = File::create(folder.path().join("record")).unwrap();
+    fcntl(&record, FcntlArg::F_SETFD(FdFlag::empty())).unwrap();
+    let mut rig = Rig::of(&programs, 1, 1);
+    rig.simulation
+        .spawn(GuestSpec::new(NodeIndex(0), Role::Store, ["sh", "-c", ": an argument; read line"]))
+        .unwrap();
+    rig.run_for(seconds(1));
+
+    let processes = family(fs::read_to_string("/proc/thread-self/children").unwrap().trim());
+    assert_eq!(processes.len(), 2);
+    for pid in &processes {
+        assert!(memory_has(pid, b": an argument") && !memory_has(pid, key.as_bytes()));
+        assert_eq!(fs::read(format!("/proc/{pid}/environ")).unwrap(), b"");
+        for descriptor in fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
+            let target = fs::read_link(descriptor.unwrap().path()).unwrap().display().to_string();
+            assert!(["socket:", "/dev/null", "/memfd:"].iter().any(|it| target.starts_with(it)), "{target}");
+        }
+    }
 }
 
 #[test]
