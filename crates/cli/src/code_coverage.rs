@@ -40,10 +40,20 @@ pub struct Meter {
 
 /// One run's probes.
 pub struct Measurement {
-    programs: Vec<(Program, CodeProbes)>,
-    /// A moment of this machine's, and the run's time then.
-    time_sample: Arc<OnceLock<(Instant, Time)>>,
-    _sampling: AbortOnDropHandle<()>,
+    programs: Vec<Program>,
+    probes: Probes,
+}
+
+enum Probes {
+    /// In Linux, with one for each program.
+    Real {
+        probes: Vec<CodeProbes>,
+        /// A moment of this machine's, and the run's time then.
+        time_sample: Arc<OnceLock<(Instant, Time)>>,
+        _sampling: AbortOnDropHandle<()>,
+    },
+    /// In the simulation of the run that has this folder.
+    Simulated(RunDir),
 }
 
 struct Program {
@@ -59,21 +69,10 @@ impl Meter {
 
     /// Call it before the run is given to its `agent`.
     pub async fn begin(self: &Arc<Self>, plan: &Plan, id: &RunId, agent: &Local) -> Result<Measurement> {
-        let (meter, paths, cache) = (self.clone(), programs_of(plan).map_err(usage)?, agent.cache()?);
-        let probe = move |(name, path): (String, PathBuf)| {
-            let bytes = fs::read(&path)?;
-            let hash = blake3::hash(&bytes);
-            let map = meter.map_of(hash, &bytes)?;
-            let probes =
-                CodeProbes::attach(&cache.put(&bytes)?, map.blocks.iter().map(|it| it.probe).collect())?;
-            anyhow::Ok((Program { name, hash, map }, probes))
-        };
-        let explained = move |program: (String, PathBuf)| {
-            let name = program.0.clone();
-            probe(program).map_err(|error| usage(format!("--code-coverage can't measure {name}: {error:#}")))
-        };
-        let programs =
-            spawn_blocking(move || paths.into_iter().map(explained).collect::<Result<_>>()).await??;
+        let cache = agent.cache()?;
+        let attach =
+            move |program: &Program, bytes: &[u8]| CodeProbes::attach(&cache.put(bytes)?, program.offsets());
+        let (programs, probes) = self.map_programs(plan, attach).await?;
 
         let (store, dialer) = (agent.access.run(id)?, &agent.access.dialer);
         let follower = Follower::of_run(&store, dialer, Clock::default(), Duration::ZERO)?;
@@ -83,7 +82,35 @@ impl Meter {
             follower.fresh().await;
             sample.get_or_init(|| (Instant::now(), follower.now().middle()));
         }));
-        Ok(Measurement { programs, time_sample, _sampling })
+        Ok(Measurement { programs, probes: Probes::Real { probes, time_sample, _sampling } })
+    }
+
+    /// Call it once the inputs of a simulated run are pinned.
+    pub async fn begin_simulated(self: &Arc<Self>, plan: &Plan, run_dir: &RunDir) -> Result<Measurement> {
+        let offsets = |program: &Program, _: &[u8]| Ok((program.name.clone(), program.offsets()));
+        let (programs, offsets) = self.map_programs(plan, offsets).await?;
+        simulated_run::ask_for_probes(run_dir, &offsets.into_iter().collect())?;
+        Ok(Measurement { programs, probes: Probes::Simulated(run_dir.clone()) })
+    }
+
+    /// The plan's programs, and what `probe` makes of each and its bytes.
+    async fn map_programs<T: Send + 'static>(
+        self: &Arc<Self>,
+        plan: &Plan,
+        probe: impl Fn(&Program, &[u8]) -> Result<T> + Send + 'static,
+    ) -> Result<(Vec<Program>, Vec<T>)> {
+        let (meter, paths) = (self.clone(), programs_of(plan).map_err(usage)?);
+        let probe = move |(name, path): (String, PathBuf)| {
+            let bytes = fs::read(&path)?;
+            let hash = blake3::hash(&bytes);
+            let program = Program { name, hash, map: meter.map_of(hash, &bytes)? };
+            probe(&program, &bytes).map(|probes| (program, probes))
+        };
+        let explained = move |program: (String, PathBuf)| {
+            let name = program.0.clone();
+            probe(program).map_err(|error| usage(format!("--code-coverage can't measure {name}: {error:#}")))
+        };
+        spawn_blocking(move || paths.into_iter().map(explained).collect()).await?
     }
 
     fn map_of(&self, hash: blake3::Hash, program: &[u8]) -> Result<Arc<CodeMap>> {
@@ -99,7 +126,7 @@ impl Meter {
         let first_fault = faults.filter_map(|fault| Some(fault.window?.from)).min_by_key(|time| time.0);
         let (meter, folder) = (self.clone(), run_dir.folder().to_owned());
         let save = move || {
-            let coverage = measurement.finish(first_fault);
+            let coverage = measurement.finish(first_fault)?;
             meter.total.lock().add(&coverage);
             if let Some(Err(error)) =
                 meter.corpus.as_deref().map(|corpus| add_to_corpus(coverage.clone(), corpus))
@@ -125,22 +152,47 @@ impl Meter {
     }
 }
 
+impl Program {
+    fn offsets(&self) -> Vec<u64> {
+        self.map.blocks.iter().map(|block| block.probe).collect()
+    }
+}
+
 impl Measurement {
-    fn finish(self, first_fault: Option<Time>) -> Coverage {
-        let faults_began =
-            first_fault.zip(self.time_sample.get()).map(|(fault, &(at, time))| at + fault.since(time));
-        let reach = |first_hit: Option<Instant>| match first_hit {
-            None => Reach::Never,
-            Some(hit) if faults_began.is_some_and(|began| hit >= began) => Reach::AfterFaults,
-            Some(_) => Reach::WithoutFaults,
+    fn finish(self, first_fault: Option<Time>) -> Result<Coverage> {
+        let reaches: Vec<Vec<Reach>> = match self.probes {
+            Probes::Real { probes, time_sample, .. } => {
+                let faults_began =
+                    first_fault.zip(time_sample.get()).map(|(fault, &(at, time))| at + fault.since(time));
+                probes.into_iter().map(|probes| reaches(probes.finish(), faults_began)).collect()
+            }
+            Probes::Simulated(run_dir) => {
+                let mut hits = simulated_run::take_first_hits(&run_dir)?;
+                let of_program = |program: &Program| {
+                    let hits = hits.remove(&program.name).context("a program had no probes")?;
+                    Ok(reaches(hits.into_iter().map(|hit| Some(hit?.0)), first_fault.map(|time| time.0)))
+                };
+                self.programs.iter().map(of_program).collect::<Result<_>>()?
+            }
         };
         let mut coverage = Coverage::default();
-        for (Program { name, hash, map }, probes) in self.programs {
-            let blocks = probes.finish().into_iter().map(reach).collect();
+        for (Program { name, hash, map }, blocks) in self.programs.into_iter().zip(reaches) {
             coverage.add(&Coverage::of_program(&name, &hash.to_string(), map, blocks));
         }
-        coverage
+        Ok(coverage)
     }
+}
+
+fn reaches<T: Ord + Copy>(
+    first_hits: impl IntoIterator<Item = Option<T>>,
+    faults_began: Option<T>,
+) -> Vec<Reach> {
+    let reach = |first_hit: Option<T>| match first_hit {
+        None => Reach::Never,
+        Some(hit) if faults_began.is_some_and(|began| hit >= began) => Reach::AfterFaults,
+        Some(_) => Reach::WithoutFaults,
+    };
+    first_hits.into_iter().map(reach).collect()
 }
 
 /// The native programs that the plan ships by name, but for its adapter.

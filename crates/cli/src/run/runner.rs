@@ -46,9 +46,6 @@ impl Runner {
         let store = plan.store.clone();
         let result = match &self.fleet {
             Some(fleet) => remote::run(fleet, plan, id, &self.options, run_dir).await,
-            None if plan.engine.is_simulated() && self.options.code_coverage.is_some() => {
-                Err(usage("--code-coverage measures only real runs; give --engine real"))
-            }
             None if plan.engine.is_simulated() => simulated::run(plan, id, &self.options, run_dir).await,
             None => local::run(plan, id, &self.options, run_dir).await,
         };

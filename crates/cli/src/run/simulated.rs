@@ -39,9 +39,26 @@ pub struct Examined {
 }
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
-    let mut interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
+    let interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
     let inputs = Inputs { build: BUILD.into(), plan, on_failure: options.on_failure, cancelled_at: None };
-    let result = conduct(&inputs.pin(run_dir)?, id, options, run_dir, &mut interrupts).await?;
+    let pinned = inputs.pin(run_dir)?;
+    let Some(meter) = &options.code_coverage else {
+        return conduct_and_examine(&pinned, id, options, run_dir, interrupts).await;
+    };
+    let measurement = meter.begin_simulated(&pinned.inputs.plan, run_dir).await?;
+    let mut result = conduct_and_examine(&pinned, id, options, run_dir, interrupts).await?;
+    meter.end(measurement, &mut result, run_dir).await;
+    Ok(result)
+}
+
+async fn conduct_and_examine(
+    pinned: &Pinned,
+    id: &RunId,
+    options: &Options,
+    run_dir: &RunDir,
+    mut interrupts: Interrupts,
+) -> Result<RunResult> {
+    let result = conduct(pinned, id, options, run_dir, &mut interrupts).await?;
     // A user who has interrupted the command would not wait for two more runs.
     if interrupts.has_had_signal
         || result.trace.is_none()

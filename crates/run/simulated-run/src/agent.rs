@@ -37,6 +37,8 @@ pub(crate) struct SimulatedAgent {
     run_dir: RunDir,
     fences: Fences,
     log_indexer: Mutex<LogIndexer>,
+    /// The run's time at the start of the simulation, by the controller's last sample.
+    pub time_origin: Mutex<history::Time>,
     /// Each with the time at which it began.
     problems: Mutex<Vec<(Duration, Problem)>>,
 }
@@ -61,6 +63,7 @@ impl SimulatedAgent {
             run_dir: run_dir.clone(),
             fences: Fences::default(),
             log_indexer: Mutex::new(LogIndexer::new(run_dir.logs())),
+            time_origin: Mutex::default(),
             problems: Mutex::default(),
         });
         let router = routes(Routes(Router::new(agent.clone()))).0;
@@ -166,7 +169,10 @@ fn routes(routes: Routes) -> Routes {
         .on(|agent, SetNetwork(rules)| async move { agent.cluster.set_network(&rules) })
         .on(|agent, ProbeNetwork(rules, lost)| async move { agent.cluster.probe_network(&rules, &lost) })
         .on(|agent, CheckHealth| async move { Ok(agent.check_health()) })
-        .on(|agent, DateLogs(now)| async move { agent.log_indexer.lock().sample(&agent.cluster.nodes(), now) })
+        .on(|agent, DateLogs(now)| async move {
+            *agent.time_origin.lock() = history::Time(now.0 - agent.cluster.now().as_nanos() as i64);
+            agent.log_indexer.lock().sample(&agent.cluster.nodes(), now)
+        })
         .on(|agent, SaveDisk(node, limit)| async move { agent.save_disk(results::SAVED_DISKS, node, Extent::NewestFiles, limit) })
         .on(|agent, SaveFinalDisk(node, limit)| async move {
             agent.save_disk(results::FINAL_DISKS, node, Extent::WholeOrNothing, limit)

@@ -12,6 +12,7 @@ mod agent;
 mod cores;
 mod difference;
 mod inputs;
+mod probes;
 mod process;
 mod roles;
 mod simulator;
@@ -21,6 +22,7 @@ mod trace_log;
 
 pub use difference::{Difference, first_difference};
 pub use inputs::{Inputs, Pinned};
+pub use probes::{FirstHits, Probes, ask_for_probes, take_first_hits};
 pub use process::{SUBCOMMAND, SupervisorProcess};
 pub use simulator::installed_programs;
 pub use supervisor::supervise;

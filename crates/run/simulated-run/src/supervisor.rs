@@ -19,6 +19,7 @@ use tracing::{error, warn};
 use verdict::RunDir;
 
 use crate::agent::SimulatedAgent;
+use crate::probes::Attached;
 use crate::process::Report;
 use crate::trace_log::{STEP, TraceLog, lists_calls};
 use crate::{Pinned, cores, simulator, system_files};
@@ -79,6 +80,7 @@ async fn conduct(run: RunId, run_dir: RunDir, pinned: Pinned) -> Result<()> {
     };
     let cluster = Cluster::start(simulator::confined(&pinned, run_dir.folder())?, spec)
         .map_err(|error| Unfit(format!("this machine can't run a simulation: {error:#}")))?;
+    let probes = Attached::to(&cluster, &run_dir).map_err(|error| Unfit(format!("{error:#}")))?;
     let in_process = InProcessRun::start(cluster.clone())?;
     let access = in_process.access().clone();
     let agent =
@@ -96,6 +98,9 @@ async fn conduct(run: RunId, run_dir: RunDir, pinned: Pinned) -> Result<()> {
     };
     system_files::save(&cluster, &run_dir)
         .unwrap_or_else(|error| warn!("can't list the system's files: {error:#}"));
+    if let Some(Err(error)) = probes.map(|it| it.save_hits(&cluster, *agent.time_origin.lock(), &run_dir)) {
+        warn!("the hits of the probes were not saved: {error:#}");
+    }
     // A simulation that has failed is in the result already.
     cluster.finish().ok();
     outcome

@@ -36,6 +36,13 @@ pub struct BusyThread {
     search: Option<Box<Search>>,
 }
 
+impl BusyThread {
+    /// Another begins at a later tick.
+    pub fn end_search(&mut self) {
+        self.search = None;
+    }
+}
+
 struct Search {
     start: Context,
     /// What each byte that may have been written was at the start.

@@ -198,6 +198,15 @@ impl Kernel {
             Command::TakeIoError(node) => {
                 return Ok(Answer::Age(self.with_disk(node, |disk| disk.take_io_error())));
             }
+            Command::AddProbes { path, offsets } => {
+                return self
+                    .add_probes(&path, &offsets)
+                    .map(Answer::Count)
+                    .map_err(|stop| describe(&format!("probe {path}"), stop));
+            }
+            Command::FirstHits(file) => {
+                return self.first_hits(file).map(Answer::Hits).ok_or(format!("there is no program {file}"));
+            }
             Command::ListFiles(node) => return Ok(Answer::Files(self.list_files(node))),
             Command::ListProcesses(node) => return Ok(Answer::Processes(self.list_processes(node))),
             Command::Wipe(node) => self.wipe(node),
@@ -285,6 +294,7 @@ fn node_of(command: &Command) -> Option<NodeIndex> {
     use Command::*;
     match *command {
         AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) | Survey(_) | HashHostFiles { .. } => None,
+        AddProbes { .. } | FirstHits(_) => None,
         Spawn(GuestSpec { node, .. })
         | Kill(node)
         | SetPaused(node, _)

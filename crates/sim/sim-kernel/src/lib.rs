@@ -66,6 +66,7 @@ pub struct Kernel {
     files: Table<files::FileId, files::OpenFile>,
     pipes: Table<files::PipeId, files::Pipe>,
     host_files: fs::HostFiles,
+    probed_files: Vec<memory::ProbedFile>,
     network: net::Network,
 
     outbox: control::Outbox,
@@ -96,6 +97,7 @@ impl Kernel {
             files: Table::starting_at(1),
             pipes: Table::starting_at(1),
             host_files: Default::default(),
+            probed_files: Vec::new(),
             network: Default::default(),
             outbox: Default::default(),
             trace: Default::default(),

@@ -34,10 +34,13 @@ pub enum Trap {
 
 impl Kernel {
     pub fn handle(&mut self, trap: Trap) {
-        // These two come at random, and so must leave no mark.
+        // The first two come at random, and a probe may be absent from a replay. So they must leave no mark.
         match trap {
             Trap::Tick => return self.on_tick(),
             Trap::Fault { signal: SIGTRAP, code: TRAP_TRACE, .. } if self.on_step() => return,
+            Trap::Fault { signal: SIGTRAP, code: SI_KERNEL, .. } if self.pass_probe() => {
+                return self.busy_thread.end_search();
+            }
             _ => self.settle_after_trap(),
         }
         self.counters.traps += u64::from(!matches!(trap, Trap::RewrittenCall));

@@ -110,6 +110,14 @@ pub enum Command {
     WatchLog(NodeIndex, bool),
     Inspect(NodeIndex),
     ListProcesses(NodeIndex),
+    /// From now on, notes when a guest first runs the instruction at each of these ascending offsets in a program, which is
+    /// named as the simulator sees it. The trace stays as it would have been. The answer numbers the program.
+    AddProbes {
+        path: String,
+        offsets: Vec<u64>,
+    },
+    /// When each probe of the program with this number was first hit.
+    FirstHits(u64),
 }
 
 /// As the [`Action`](fault_protocol::Action) of the same name, where `files` are the paths to choose from.
@@ -129,6 +137,7 @@ pub enum Answer {
     Guest(GuestId),
     Count(u64),
     Evidence(Evidence),
+    Hits(Vec<Option<Duration>>),
     Age(Option<Duration>),
     Transits(Vec<Transit>),
     Held(HeldPackets),

@@ -146,6 +146,15 @@ impl Simulation {
         ask!(self, Command::ListProcesses(node), Processes)
     }
 
+    /// Returns the program's number.
+    pub fn add_probes(&mut self, path: &str, offsets: Vec<u64>) -> Result<u64> {
+        ask!(self, Command::AddProbes { path: path.to_owned(), offsets }, Count)
+    }
+
+    pub fn first_hits(&mut self, program: u64) -> Result<Vec<Option<Duration>>> {
+        ask!(self, Command::FirstHits(program), Hits)
+    }
+
     pub fn flush(&mut self, node: NodeIndex) -> Result<()> {
         self.order(Command::Flush(node))
     }

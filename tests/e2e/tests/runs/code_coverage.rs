@@ -35,7 +35,19 @@ fn launched(changes: &str) -> Setup {
 
 #[test]
 fn as_root_coverage_survives_kills_and_tells_what_only_they_reached() {
-    let setup = launched("faults.kinds = ['kill']");
+    assert_tells_what_kills_reached(launched("faults.kinds = ['kill']"));
+}
+
+#[test]
+fn a_simulated_run_has_its_coverage_and_the_same_trace_as_without() {
+    let plan = "workload = { rate = 100, duration = '3s' }
+        faults.scripts = [{ name = 'it', start = '1s', steps = [{ at = '0s', until = '400ms', fault.kill = 'n1' }] }]";
+    let measured = assert_tells_what_kills_reached(launched(plan).flags(&["--engine", "simulated"]));
+    let replay = e2e::faultline().args(["replay", "--json"]).arg(measured.folder()).output().unwrap();
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&replay.stdout).unwrap()["identical"], true);
+}
+
+fn assert_tells_what_kills_reached(setup: Setup) -> e2e::Outcome {
     let corpus = setup.path("corpus");
     let outcome = setup.flags(&["--corpus", corpus.to_str().unwrap()]).finish();
     outcome.assert_pass();
@@ -52,6 +64,7 @@ fn as_root_coverage_survives_kills_and_tells_what_only_they_reached() {
             Vec::from_iter(of_launcher.split("<pre>").skip(1).map(|it| it.split('<').next().unwrap()));
         assert_eq!(lists[..2], ["restart", "unreachable"]);
     }
+    outcome
 }
 
 #[test]

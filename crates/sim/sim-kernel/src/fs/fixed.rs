@@ -106,6 +106,12 @@ impl Kernel {
         Some(Place::fixed(path, content.or(leads_to_mount.then_some(Content::Directory(None)))?))
     }
 
+    /// A file of the host's, by its path there, which has no link.
+    pub(crate) fn host_place(&mut self, path: &[u8]) -> Outcome<Place> {
+        let content = self.host_content(path.to_vec()).filter(|it| matches!(it, Content::HostFile { .. }));
+        Ok(Place::fixed(path.to_vec(), content.ok_or(libc::ENOENT)?))
+    }
+
     fn host_content(&mut self, path: Vec<u8>) -> Option<Content> {
         let entry = self.host_files.entries.entry(path.clone()).or_insert_with(|| self.host.entry(&path));
         Some(match entry.clone()? {

@@ -43,13 +43,14 @@ impl Kernel {
     pub(super) fn set_breakpoints(&mut self, area: &Area) -> Outcome<()> {
         match &area.backing {
             Backing::Code(sites) if self.layout().breakpoints.are_set => {
+                self.layout().probed_atomics.retain(|address| !area.range.contains(address));
                 self.write_breakpoints(area, sites.atomics.iter().map(|site| site.offset))
             }
             _ => Ok(()),
         }
     }
 
-    fn atomic_at(&self, address: u64) -> Option<AtomicSite> {
+    pub(super) fn atomic_at(&self, address: u64) -> Option<AtomicSite> {
         let (sites, offset) = self.sites_at(address)?;
         Some(sites.atomics[sites.atomics.binary_search_by_key(&offset, |site| site.offset).ok()?])
     }

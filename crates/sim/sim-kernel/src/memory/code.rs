@@ -45,6 +45,7 @@ impl Kernel {
 
     pub(super) fn replace_instructions(&mut self, area: &Area) -> Outcome<()> {
         let Backing::Code(sites) = &area.backing else { return Ok(()) };
+        self.set_probes(area)?;
         self.write_breakpoints(area, sites.replaced.iter().map(|site| site.offset))?;
         self.set_breakpoints(area)
     }
@@ -93,7 +94,7 @@ impl Kernel {
         if self.read_array(site)? == [0xe9] || length > 7 {
             return Ok(());
         }
-        let instruction = self.read_bytes(moved, length.into())?;
+        let instruction = self.read_instruction(moved, length.into())?;
         let Some((entry, stub)) = self.allocate_stub(site)? else { return Ok(()) };
         let code = match shape {
             CallShape::AfterMove(_) => {
@@ -103,6 +104,7 @@ impl Kernel {
                 // A restarted call steps back by two bytes, so the stub has a real `syscall` there.
                 let (resume, length) = (stub + 15, u64::from(length));
                 self.context().rip = resume;
+                self.note_hit(moved);
                 let back = jump(resume + length, after + length);
                 [enter_kernel(stub, resume, entry), SYSCALL.to_vec(), instruction, back].concat()
             }

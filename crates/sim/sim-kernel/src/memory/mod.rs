@@ -7,6 +7,7 @@ mod areas;
 mod breakpoints;
 mod code;
 mod mapping;
+mod probes;
 mod shared;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use libc::EAGAIN;
 use sim_protocol::NodeIndex;
 
 pub use self::areas::{Areas, Backing};
+pub use self::probes::ProbedFile;
 pub use self::shared::SharedObjects;
 use crate::abi::{Outcome, ensure};
 use crate::process::{Executable, Pid};
@@ -64,6 +66,7 @@ pub struct Layout {
     /// The first free byte of each block of stubs, by the block's address.
     stubs: BTreeMap<u64, u64>,
     breakpoints: breakpoints::Breakpoints,
+    probed_atomics: probes::ProbedAtomics,
     has_generated_code: bool,
 }
 
@@ -81,8 +84,15 @@ impl Kernel {
     }
 
     pub(crate) fn new_space(&mut self, node: NodeIndex, program: Executable) -> Outcome<SpaceId> {
-        let (areas, stubs, breakpoints) = Default::default();
-        let layout = Layout { areas, heap_end: HEAP_BASE, stubs, breakpoints, has_generated_code: false };
+        let (areas, stubs, breakpoints, probed_atomics) = Default::default();
+        let layout = Layout {
+            areas,
+            heap_end: HEAP_BASE,
+            stubs,
+            breakpoints,
+            probed_atomics,
+            has_generated_code: false,
+        };
         self.add_space(SpaceId::ROOT, node, Some(Box::new(program)), layout)
     }
 
