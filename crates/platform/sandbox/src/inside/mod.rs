@@ -99,7 +99,7 @@ pub fn node_main(arguments: NodeArguments) -> ExitCode {
     let outcome = match arguments {
         NodeArguments { adapter: true, .. } => adapter::run(),
         NodeArguments { disk_of: Some(_), .. } => crate::daemon::run().map(|()| ExitCode::SUCCESS),
-        NodeArguments { unpack_disk, .. } if !unpack_disk.is_empty() => {
+        NodeArguments { unpack_disk, .. } if !unpack_disk.is_empty() && is_shipped() => {
             saved_disk::unpack_and_exit(&unpack_disk).map(|never| match never {})
         }
         _ => init::run().map(|()| ExitCode::SUCCESS),
@@ -108,4 +108,9 @@ pub fn node_main(arguments: NodeArguments) -> ExitCode {
         log::note(format_args!("{error:#}"));
         ExitCode::from(launch::TESTER_FAILURE)
     })
+}
+
+/// Whether this program runs inside a node. Anywhere else, unpacking a disk would overwrite the machine's own files.
+fn is_shipped() -> bool {
+    std::env::current_exe().is_ok_and(|path| path.starts_with(crate::FILES))
 }
