@@ -157,7 +157,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Cheap calls, and guests that can't reach the tester](simulator-processes.md) | One `exec` and then forks that share a heap; the supervisor has only a socket |
 | [The same run on every machine](simulator-exactness.md) | Replace instructions when code is mapped, and stop busy waits at a canonical state |
 | [Nodes and faults in a simulation](simulated-nodes.md) | A node is part of the supervisor, shares its decisions with the sandbox, and tokio's clock follows the simulation's |
-| [The simulator's speed](simulator-speed.md) | Answer reads of the clock in the stub, and let a polling thread sleep longer; the rest is the store and cold caches |
+| [The simulator's speed](simulator-speed.md) | Most of the time is the store and cold caches. Quick reads of the clock and later timers gained too little, and were left out |
 | [One tester on both engines](simulated-runs.md) | The real roles are tasks of one process, whose every random number follows from the seed |
 | [Store clients as guests](clients-as-guests.md) | A small program serves the built-in adapters, through a protocol that mirrors their traits |
 

@@ -178,7 +178,7 @@ impl Node {
                 false => self.note_helpers_exit(simulation, exit_status(exit))?,
             },
             Event::NewServer { guest, started_at } if Some(guest) == store => {
-                self.exits.note_new_server(self.origin + started_at);
+                self.exits.note_new_server(self.origin + started_at.min(time));
             }
             Event::Output { stream, bytes, .. } => self.note_commands_output(stream, bytes),
             Event::Exited { exit, .. } => self.note_commands_exit(simulation, exit_status(exit))?,
@@ -256,6 +256,7 @@ impl Node {
 
     pub fn take_trace(&mut self, simulation: &mut Simulation) -> Result<Vec<Traced>> {
         let mut trace = simulation.take_file_events(self.index)?;
+        trace.iter_mut().for_each(|entry| entry.age = entry.age.min(simulation.now()));
         trace.extend(self.triggers.take_trace(self.now(simulation)));
         trace.sort_by_key(|entry| Reverse(entry.age));
         Ok(trace)

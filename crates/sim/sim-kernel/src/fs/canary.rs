@@ -49,3 +49,22 @@ impl Kernel {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sim_protocol::NodeSpec;
+
+    use super::*;
+    use crate::fs::Volumes;
+
+    #[test]
+    fn a_power_loss_is_not_confirmed_if_the_canary_kept_its_overwrite() {
+        let spec = NodeSpec::new("n1", [198, 18, 0, 1].into(), fault_protocol::Party::Clients);
+        let mut disk = Volumes::new(&spec.disk, 1, Duration::ZERO).disk;
+        assert!(restore_power(&mut disk, 1).confirmed);
+        let ino = disk.fs.lookup(ROOT, NAME).unwrap();
+        disk.fs.write(ino, 0, UNSYNCED).unwrap();
+        disk.fs.sync_data(ino, disk.fs.last_seq());
+        assert!(!restore_power(&mut disk, 1).confirmed);
+    }
+}

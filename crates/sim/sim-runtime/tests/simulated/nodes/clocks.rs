@@ -44,7 +44,8 @@ async fn the_monotonic_clock_runs_fast_and_then_slews_until_it_is_true() {
 async fn a_clock_that_the_store_never_read_or_that_was_set_back_is_not_confirmed() {
     let jump = Clock::Offset { millis: 1000 };
     let nodes = Nodes::start("exec sleep 1000").await;
-    for action in [Action::SetClock(jump), Action::SetClockRate { percent: 10 }] {
+    let strobe = Clock::Strobe { millis: 1000, period: millis(100) };
+    for action in [Action::SetClock(jump), Action::SetClock(strobe), Action::SetClockRate { percent: 10 }] {
         assert!(!nodes.act(action).await.confirmed);
     }
     let nodes = Nodes::start(TICKER).await;
