@@ -1,7 +1,7 @@
 # The simulator's speed
 
 The goals are 20 virtual seconds for each CPU-second with five nodes of the reference store, and 8 with three of etcd, at 100 op/s and counting every process.
-That is 50 and 125 ms of CPU for each virtual second.
+That is 50 and 125 ms of CPU for each virtual second. Both are missed, and no change below was kept.
 
 ## Where the time goes
 
@@ -24,22 +24,40 @@ The profile is flat: no function of the simulator has 4%. Seven address spaces t
 ## What each change gained
 
 Each row is the median ratio of CPU time, without start-up, over eight alternating pairs of 15 virtual seconds. Single pairs varied by 30%, so a few per cent mean little.
+The second and third rows are on top of the rows above them, where those apply. The code of the first two is on the branch `quick-clock-reads`.
 
 | Change | Reference store | etcd | Kept |
 | --- | --- | --- | --- |
-| Answer up to 16 reads of the clock in the stub | 0.95 | 0.96 | Yes |
-| Double the timer slack of a thread that only naps, up to 0.8 ms | Makes no such sleep | 0.87, with 2,900 switches in place of 5,500 | Yes |
+| Answer up to 16 reads of the clock in the stub | 0.95 | 0.96 | No |
+| Double the timer slack of a thread that only naps, up to 0.8 ms | Makes no such sleep | 0.87, with 2,900 switches in place of 5,500 | No |
 | Ask for huge pages for guests' large anonymous mappings | 0.94 | 1.04 | No. It was within the noise, and each node's heap would grow in steps of 2 MiB |
 
 **A wrong guess.** Three quarters of all calls were reads of the clock, so we expected a quarter of the time back. They were the cheap calls: they come in runs, from warm code, and in the profile the simulator's share fell only from 36% to 31%.
 
-## Quick reads must not change what a seed can find
+## Why the first two were left out
 
-Reads of the clock were also three quarters of the points at which threads switch. So the scheduler now draws how many calls remain until the next switch, and a thread that has a runnable rival gets no more quick reads than that.
-Quick reads also count towards setting the next breakpoint at an atomic instruction. With seeds 1 to 4, the numbers of stalls changed by at most 3%.
+Leaving start-up out of those ratios hid a regression. Whole runs with the tester, in three alternating rounds on an idle machine that was slowing down, gave these virtual seconds for each CPU-second:
 
-How many reads a thread gets can't depend on where the supervisor will stop, or the trace would. So a run may pass its time by all of them. At 25 ns each, as in a real vDSO, 16 of them and one call stay under the 1 µs that a report may be late.
-While a clock's rate is wrong, and in the last 400 ns of a second, every read goes through the kernel, which keeps multiplication and carries out of the stub.
+| Run | Without | With both |
+| --- | --- | --- |
+| Reference store, no faults | 7.2, 7.5, 5.4 | 7.9, 6.6, 6.2 |
+| Reference store, with faults | 4.8, 4.4, 4.1 | 4.7, 4.2, 2.9 |
+| etcd, no faults | 3.9, 3.8, 3.3 | 3.9, 3.3, 2.1 |
+| etcd, with faults | 3.6, 3.5, 2.9 | 2.8, 2.4, 1.7 |
+
+Each start of etcd had become dearer. The first four virtual seconds of three nodes, with seeds 1 and 2:
+
+| | Calls | CPU-seconds |
+| --- | --- | --- |
+| Neither | 38,000 and 34,000 | 0.25 and 0.26 |
+| Quick reads | 787,000 and 157,000 | 0.50 and 0.32 |
+| Both | 2,814,000 and 245,000 | 0.93 and 0.45 |
+
+Computing takes no virtual time, so a loop that reads the clock until some time has passed runs for as many turns as that time has reads. A quick read cost 25 ns of virtual time, and a call costs 500. We did not find which loop of Go's that is.
+We chose 25 ns because the number of quick reads can't depend on where the supervisor will stop, so a run may pass its time by all 16, and a report may be only 1 µs late.
+
+The next attempt should charge 500 ns for each quick read, and allow a report to be 9 µs late. It should keep what the branch does for races: reads of the clock are three quarters of the points at which threads switch,
+so the scheduler there draws how many calls remain until the next switch, and a thread with a runnable rival gets no more quick reads than that. The longer slack should then be measured by itself, with starts.
 
 ## Not tried
 
