@@ -445,6 +445,9 @@ impl Load {
             let Some(rank) = queues.lock().settle(key, intent, answer, self.elapsed) else { return };
             key = rank;
         }
+        if (intent, answer) == (Intent::Enqueue, &Answer::Unknown) {
+            self.generator.may_have_enqueued(key);
+        }
         match answer {
             Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
             Answer::Failed | Answer::Unknown if !intent.observes() => {

@@ -120,7 +120,8 @@ impl Generator {
             home,
             write_once,
             mix: Mix::of(workload),
-            backlog: (workload.mix().dequeue > 0).then(|| Backlog::new(home.drivers)),
+            backlog: (workload.mix().dequeue > 0)
+                .then(|| Backlog::new(home.drivers, workload.model.properties().redelivers)),
             last_write: None,
             unechoed: VecDeque::new(),
             written: WriteHistory::default(),
@@ -218,6 +219,11 @@ impl Generator {
     /// Records a write that failed, or whose outcome is unknown.
     pub fn unacknowledged(&mut self, key: Key) {
         self.known_values.of(key).write_ended();
+    }
+
+    /// Records an enqueue whose outcome is unknown.
+    pub fn may_have_enqueued(&mut self, key: Key) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.learn(key, &Reply::Done));
     }
 
     /// Keeps `key` from being overwritten by this driver until its value has been seen.
