@@ -26,7 +26,7 @@ pub(crate) const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
 /// timeout, 120 s.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(150);
 /// The most queues that one driver is asked to drain at once, and that all are. A night may have used millions.
-const QUEUES_AT_ONCE: usize = 50_000;
+const QUEUES_AT_ONCE: usize = 8192;
 const MAX_PAGE: usize = 500_000;
 /// A queue's refusals are held against the store only if the same driver has had such a request served by another queue.
 const MIN_QUEUES_A_DRIVER: usize = 16;

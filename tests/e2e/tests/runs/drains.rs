@@ -40,15 +40,14 @@ fn as_root_a_new_controller_waits_for_the_drain_that_the_last_one_asked_for() {
     run.finish().assert_pass();
 }
 
-/// A driver is asked for 50,000 queues at once, and the audit queues are numbered after the plan's.
+/// A driver is asked for 8,192 queues at once, and the audit queues are numbered after the plan's.
 #[test]
 fn a_queue_beyond_the_first_page_is_drained() {
-    let plan =
-        "workload = { model = 'fifo-queue', keys = 50_010, workers = 200, rate = 200, duration = '2s' }
+    let plan = "workload = { model = 'fifo-queue', keys = 8200, workers = 200, rate = 200, duration = '2s' }
                 tester.drivers = 1";
     let outcome = Setup::new(plan).flags(&["--engine", "simulated"]).finish();
     outcome.assert_pass();
-    assert!(outcome.result.run_verdict.keys().passed > 50_010, "{:?}", outcome.result.run_verdict.keys());
+    assert!(outcome.result.run_verdict.keys().passed > 8200, "{:?}", outcome.result.run_verdict.keys());
 }
 
 fn outlives_a_leap(controller: &Process) -> bool {
