@@ -19,7 +19,7 @@ Each delivery needs an enqueue, and a duplicate may come hours late. So somethin
 | --- | --- |
 | Forget a message some minutes after its delivery | A late duplicate would be called invented |
 | Fetch the enqueue from the record, since a value names its writer | No copy at all. But a consumer that is reset replays millions of messages, each a chunk's read from a recorder |
-| An ordered map on disk, as for [idle keys](../ARCHITECTURE.md#the-path-of-an-operation) | A tree's insertion for each message, where nearly all are never looked up |
+| An ordered map on disk, as for idle keys | A tree's insertion for each message, where nearly all are never looked up |
 | **A log for each worker, of differences between sequence numbers, with the queue of each** | Chosen. 2.5 bytes a message, measured, and a lookup reads one block of 1 KiB |
 
 Only the last was built. The verifier's `Ledger` does the matching and makes the certificate, in the live check and in `faultline-verify`. The analysis keeps its own set of undelivered messages, and a pass needs both to be empty.
@@ -38,7 +38,8 @@ On 1,200 generated histories the verdicts equal those of the whole history. So d
 - An unknown dequeue excuses nothing in an at-least-once queue. It was abandoned only because the request might still arrive and hide a message. So it now rests for 150 s and is used again, and runs shorter than that are as before.
 - A FIFO queue can't be used again, so the default allowance ends at 2 million. With three replicas that is 6 million requests, or 150 s at 40,000 op/s. A queue whose first sweep is clean gets no second, since the load had found it empty.
   **The price:** a night would have used about twice as many, so its audit queues are at times short of supply.
-- The backlog's limit fell from 8 to 2 million messages, which the drain must fetch too.
+- The backlog's limit fell from 8 to 2 million messages, which the drain must fetch too. **The limit did not hold.** A driver counted neither the unknown enqueues that took effect nor duplicates,
+  and a run with an even mix ended with 128,000 messages after 6.6 million operations, or 17 million in a night. The count now errs the other way, which an answer of "empty" corrects.
 - All drivers drain, a page at a time. **A wrong guess:** that any division would do. A queue's refusals are held against the store only if the same driver has had that request served, so with one queue each a dead queue was `invalid`. Each driver now gets at least 16.
 - In a load of 30 minutes or more, no drawn clock jump outlasts the load, since the search for a hidden message waits for it.
 
@@ -69,4 +70,4 @@ We did not have the original plan, so 280 s was not reproduced.
 
 Where unknown dequeues are rare, the pool now lasts. Where they are frequent and queues are prepared in advance, most of a long run's shared load still goes to queues that have had one.
 
-**A wrong guess:** that any rank could stand in for another. Half of them are one driver's [home keys](home-keys.md), and a driver that is sent to another's panics (L-801). The driver's rig has one driver, so only the audit saw it.
+**A wrong guess:** that any rank could stand in for another. Half of them are one driver's [home keys](home-keys.md), and a driver that is sent to another's panics ([L-801](bugs/L-801-substitute-is-anothers-home-key.md)). The driver's rig has one driver, so only the audit saw it.

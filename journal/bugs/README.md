@@ -1005,6 +1005,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [N-105](N-105-defragment-needs-http-on-the-client-port.md) | Fixed | `defragment` needed HTTP on etcd's client port |
 | [N-106](N-106-unreplicated-commit-is-ok.md) | Fixed | `postgres` recorded `ok` for a commit that was not replicated |
 | [N-202](N-202-late-reply-to-leader.md) | Fixed | A late reply to `leader` shifted every later reply by one |
+| [L-801](L-801-substitute-is-anothers-home-key.md) | Fixed | A spent FIFO queue's load went to another driver's home key |
 | [L-401](L-401-drain-of-two-million-queues.md) | Fixed | The drain never began once a run had used 1.9 million queues |
 | [L-400](L-400-spill-into-memory.md) | Fixed | A role's temporary files were in memory |
 | [J-87](J-87-stores-disks-not-watched.md) | Fixed | On a fleet, the disks of the store's machines were not watched for room |

@@ -47,7 +47,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
 | J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
 | J-105 | Two fixes rest on inferred causes: a correct lock store's "no read succeeded" (`group-end-lock`, seed 3), and a read-only shard that had no `store-failure` in 4 runs of 9 on a busy machine. That code has since been replaced. On overloaded cores, the read-only shard now gets `store-failure` in 3 runs of 5, and `invalid` for the host's lack of CPU in the others. The lock store has not been run again. |
-| J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
+| J-106 | No whole night of lists, queues or a group model has been run. The final reads of a night's groups and the drain of a night's queues were never timed. |
 | J-107 | Of real kernels before 6.15, only 6.1 has been tried, and only for exits. There `a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it` fails for a node with no port, which no plan has. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
