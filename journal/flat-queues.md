@@ -71,3 +71,12 @@ We did not have the original plan, so 280 s was not reproduced.
 Where unknown dequeues are rare, the pool now lasts. Where they are frequent and queues are prepared in advance, most of a long run's shared load still goes to queues that have had one.
 
 **A wrong guess:** that any rank could stand in for another. Half of them are one driver's [home keys](home-keys.md), and a driver that is sent to another's panics ([L-801](bugs/L-801-substitute-is-anothers-home-key.md)). The driver's rig has one driver, so only the audit saw it.
+
+## Memory
+
+[The benchmarks](../docs/results/benchmarks.md#queues) have the curves.
+
+**We blamed a FIFO checker's growth on unknown dequeues, and most of it was something else.** With those on disk and the count of audited messages cut down to the backlog, a generated night still took 522 MiB after its first tenth.
+The verifier's state of each retired queue was an empty deque that had kept the capacity of its longest backlog. Copying the state after each cut, with no other change to what is kept, gave 157 MiB.
+
+A FIFO queue's window is unpacked, checked and packed again whenever it has grown by a quarter, and the profile is flat but for `malloc`. That is six times the live rate, but a checker that is replaced in the fifth hour needs about 45 minutes to read the record again. It was left so.
