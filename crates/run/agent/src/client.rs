@@ -230,7 +230,7 @@ impl Agent {
         self.ask(Cost).await
     }
 
-    /// Only the agent of a simulated run answers.
+    /// The agent of a real run refuses.
     pub async fn describe_simulation(&self) -> anyhow::Result<verdict::SimulationFacts> {
         self.ask(DescribeSimulation).await
     }

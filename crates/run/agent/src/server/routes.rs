@@ -142,6 +142,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.stop(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.processes(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.cost(request).await })
+        .for_hosted_run(|_, DescribeSimulation| async move { bail!("this run is not simulated") })
         .0
 }
 
