@@ -13,8 +13,6 @@ use plan::Plan;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::log_uniform;
-
 /// How long before a step that is on a timer its burst begins, so that requests are in flight when it lands.
 pub(crate) const LEAD: Duration = Duration::from_millis(40);
 const LENGTHS: (Duration, Duration) = (Duration::from_millis(80), Duration::from_millis(400));
@@ -75,8 +73,8 @@ impl Budget {
     /// Begins a burst, or lengthens one that is about to end.
     fn spend(&mut self, now: Time) -> bool {
         let left = self.until.map_or(Duration::ZERO, |until| until.since(now));
-        let length =
-            log_uniform(&mut self.rng, LENGTHS.0, LENGTHS.1).max(self.credit.saturating_sub(MAX_CREDIT));
+        let drawn = LENGTHS.0.mul_f64(LENGTHS.1.div_duration_f64(LENGTHS.0).powf(self.rng.random()));
+        let length = drawn.max(self.credit.saturating_sub(MAX_CREDIT));
         let is_affordable = left < LENGTHS.0 && length <= self.credit;
         if is_affordable {
             (self.credit, self.until) = (self.credit - length, Some(now + left + length));
