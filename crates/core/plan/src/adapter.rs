@@ -245,7 +245,8 @@ impl Adapter {
             Adapter::NatsKv { .. } | Adapter::NatsStream {} => {
                 &["edit", "purge", crate::action::TRANSFER_LEADER]
             }
-            Adapter::NatsLog { .. } => &["edit", crate::action::TRANSFER_LEADER],
+            // A log repeats the creation of a stream, which NATS refuses after an edit.
+            Adapter::NatsLog { .. } => &[crate::action::TRANSFER_LEADER],
             _ => &[],
         }
     }
