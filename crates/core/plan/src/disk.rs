@@ -49,7 +49,7 @@ impl Plan {
     fn needs_fuse(&self) -> bool {
         let mut events = self.faults.scripts.iter().flat_map(|script| script.events.values());
         self.faults.planned_kinds().iter().any(|kind| kind.needs_fuse())
-            || self.faults.first_start == Some(crate::CrashEffect::PowerLoss)
+            || self.faults.first_start.is_some()
             || events.any(|event| match &event.on {
                 Occurrence::Node { matches, .. } => matches.iter().any(|it| matches_only_file_operations(it)),
                 _ => false,
