@@ -24,7 +24,7 @@ The profile is flat: no function of the simulator has 4%. Seven address spaces t
 ## What each change gained
 
 Each row is the median ratio of CPU time, without start-up, over eight alternating pairs of 15 virtual seconds. Single pairs varied by 30%, so a few per cent mean little.
-The second and third rows are on top of the rows above them, where those apply. The code of the first two is on the branch `quick-clock-reads`.
+The second and third rows are on top of the rows above them, where those apply. The code of the first two is in [a patch](patches/quick-clock-reads.patch).
 
 | Change | Reference store | etcd | Kept |
 | --- | --- | --- | --- |
@@ -56,7 +56,7 @@ Each start of etcd had become dearer. The first four virtual seconds of three no
 Computing takes no virtual time, so a loop that reads the clock until some time has passed runs for as many turns as that time has reads. A quick read cost 25 ns of virtual time, and a call costs 500. We did not find which loop of Go's that is.
 We chose 25 ns because the number of quick reads can't depend on where the supervisor will stop, so a run may pass its time by all 16, and a report may be only 1 µs late.
 
-The next attempt should charge 500 ns for each quick read, and allow a report to be 9 µs late. It should keep what the branch does for races: reads of the clock are three quarters of the points at which threads switch,
+The next attempt should charge 500 ns for each quick read, and allow a report to be 9 µs late. It should keep what the patch does for races: reads of the clock are three quarters of the points at which threads switch,
 so the scheduler there draws how many calls remain until the next switch, and a thread with a runnable rival gets no more quick reads than that. The longer slack should then be measured by itself, with starts.
 
 ## Not tried

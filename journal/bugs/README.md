@@ -820,6 +820,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-63 = W-62](J-63-late-adapter-blames-the-store.md) | Fixed | An adapter that answered every call after its timeout got the store blamed |
 | [J-65](J-65-uptime-survives-a-power-loss.md) | Fixed | A power loss does not reset the uptime |
 | [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
+| [J-68 = W-69](../where-the-time-goes.md#the-variants) | Fixed | The nightly plan overloaded its one-core machines, and was `invalid` |
 | [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
 | [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
 | [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
@@ -1013,4 +1014,4 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [L-501](L-501-admitted-on-a-low-estimate.md) | Fixed | A run was admitted on too low an estimate of its disk |
 | [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |
-| J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| J-58, J-67 = W-70, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, L-1 to L-5, L-602, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -9,12 +9,17 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-58 | A store that outgrows ext4 through a mapping or `io_submit` is blamed if a polled ring frees the space again within 100 ms. |
+| L-5 | Two runs of `nats-hunt.toml` with NATS 2.10.23 and its operator actions failed, one with lost writes and one at a start. Neither is traced to the store or to the actions. Nor is the simulated `etcd-all.toml`'s member that never restarted after read errors. |
 
 ## A crash, a hang or no verdict
 
 | Id | What may happen |
 | --- | --- |
-| L-602 | After a load through a program fell short, a driver's first calls go one at a time ([J-19](J-19-sleeping-adapter-passes.md)). Up to three that hang hold the rest for a timeout each, while the store's limit runs, so a correct store may be `invalid`. Ending that measurement at a call that lasts an eighth of `ready.heal` should fix it. |
+| L-602 | After a load through a program fell short, a driver's first calls go one at a time ([J-19](J-19-sleeping-adapter-passes.md)). Up to three that hang hold the rest for a timeout each, while the store's limit runs, so a correct store may be `invalid`. Ending that measurement at a call that lasts an eighth of `ready.heal` should fix it. [An untested patch](../patches/adapter-delay.patch) ends the measurement at such a call. |
+| L-1 | Of 157 simulated hunts, 15 did not end soon after SIGINT. An interrupt now skips replays and controls, which was not shown to be the cause. |
+| L-2 | By reading, a simulated run's control keeps `faults.first_start`. A store that fails only in that crash would then be `invalid`, and no `store-failure`. |
+| L-3 | By reading, the checker's time limits are in true time in a simulated run too, so a replay on a slower machine could differ. |
+| L-4 | A file of `/proc` or `/sys` that is not emulated is missing, and the run does not name it. The simulated RabbitMQ client would notice a closed connection late. |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
