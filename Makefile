@@ -5,7 +5,7 @@ is_root := $(filter 0,$(shell id -u))
 ifdef is_root
 # The set-up waits for the network and the compiler for the cores, so they go side by side.
 test:
-	scripts/install-packages build-essential python3 python3-venv
+	scripts/install-packages build-essential python3 python3-venv default-jdk-headless
 	scripts/setup & $(MAKE) --no-print-directory compiled; failed=$$?; wait $$! && exit $$failed
 	scripts/test
 else
@@ -35,6 +35,7 @@ lint:
 	scripts/docs check
 	scripts/install-tools
 	scripts/lint-python
+	scripts/lint-java
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo fmt --manifest-path $(BLIND_BROKER) --check

@@ -70,7 +70,10 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Which faults count](counting-faults.md) | Those that a request overlapped, with up to three retries |
 | [Two faults on one node](overlapping-faults.md) | Faults conflict only if they use the same resource |
 | [A tester stall between faults](recovery-windows.md) | Extend the recovery window until the store has served |
-| [A witness that omits its cause](causes.md) | Rank faults by the requests that they touched |
+| [A witness that omits its cause](causes.md) | Rank faults by the requests that they touched, as guesses for `shrink` |
+| [Shrinking in simulation, and confirming a fix](simulated-shrinking.md) | Variations of one seed |
+| [From a failure to its function](planted-bugs.md) | A trial with five planted bugs, and what its reader missed |
+| [Which faults mattered](experiments.md) | Compare reseeded runs with and without each |
 | [Backups, restores and repairs](commands-inside-nodes.md) | Run them in the node, and give the model their times |
 | [A load that avoids the nodes that are slow](probes.md) | Probes at a fixed rate, which stay with the node that the load chose first |
 | [Running the driver on a paused clock](driver-seams.md) | Simulate below the clock's follower and the record's writer, and not in their place |
@@ -86,7 +89,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Network faults](network-faults.md) | nftables over netlink, and a probe with no timeout |
 | [Holds, half-open connections, starvation and lost writes](new-faults.md) | A queue of frames, the freezer on and off, and a separate tolerance for lost writes |
 | [Changing one node's clocks](node-clocks.md) | Redirect the vDSO at each `exec` |
-| [A run is mostly spent waiting for timeouts](faster-clocks.md) | Run the nodes' clocks faster, and call what that finds a lead |
+| [A run is mostly spent waiting for timeouts](faster-clocks.md) | Run the nodes' clocks faster, and call what that finds a lead. Removed, since a simulation does better |
 | [Faults on a thousand nodes](large-stores.md) | Read the rules back, and probe each named node with one node of each class |
 | [Stores across regions](standing-networks.md) | Links are rules under all faults, and every probe checks them |
 | [Power loss on ext4](power-loss.md) | Prove that the disk could have lost data |
@@ -130,10 +133,13 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
 | [Hunts on a fleet](dense-hunts.md) | Local runs on borrowed machines, any of which can coordinate |
 | [A load for each run](drawn-loads.md) | Bursts and idle stretches only add to what a pass needs |
+| [Stalling single threads](thread-stalls.md) | A fault of the simulated engine, and stalls of milliseconds beat those that span an election |
+| [Idle stretches under a fault](idle-stretches.md) | An event of a script suspends the load, and a failover and a restart follow at once |
 | [Actions at a transition's steps](timed-actions.md) | The least tried pair of a step and an action, with the node's disk slowed |
 | [A crash in the first start](first-start.md) | Opt-in, and blamed only if a start with no crash succeeds |
 | [After a missed recovery](after-a-missed-recovery.md) | One grace period, and then short final reads |
 | [A hunt as a gate for CI](gate.md) | Fisher's exact test says when a failure is gone |
+| [One page for last night](nights.md) | List runs from the archive, cache their digests in etcd, and call a failure gone only at 95% |
 
 ## Performance
 
@@ -145,9 +151,12 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A packet for each request](shared-connections.md) | Tagged requests can share a connection |
 | [The nodes' CPU](node-cpu.md) | `sock_diag` and less polling. Traps and FUSE's wake-ups remain |
 | [The adapter libraries' CPU](adapter-libraries-speed.md) | Keep threads, and add an asyncio form with the same logic |
+| [Installing with one command](install.md) | A feature builds every program in one package. The build still takes over an hour of CPU time |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
 | [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and 24 at once |
-| [Where the nightly plan's time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and under faults the workers limit the rate |
+| [Holding the rate under faults](holding-the-rate.md) | An operation takes its worker once its start is durable, and probes and rereads have shares of the rate |
+| [A fleet full of nightly runs](full-fleet.md) | The three nightly plans on 487 machines, while machines fail |
+| [Where the nightly plan's time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and the final reads wait for the slowest node |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
 ## The simulated engine
@@ -157,8 +166,12 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Cheap calls, and guests that can't reach the tester](simulator-processes.md) | One `exec` and then forks that share a heap; the supervisor has only a socket |
 | [The same run on every machine](simulator-exactness.md) | Replace instructions when code is mapped, and stop busy waits at a canonical state |
 | [Nodes and faults in a simulation](simulated-nodes.md) | A node is part of the supervisor, shares its decisions with the sandbox, and tokio's clock follows the simulation's |
-| [The simulator's speed](simulator-speed.md) | Most of the time is the store and cold caches. Quick reads of the clock and later timers gained too little, and were left out |
+| [The simulator's speed](simulator-speed.md) | Most of the time is switches, signals and cold caches. Quick reads of the clock gain 5 to 14%, and huge pages nothing |
+| [The search in simulation](simulated-search.md) | Run at the full rate. Faults that wait for any event lost to the enumeration |
+| [A hunt on both engines](both-engines.md) | Simulated runs can fail a hunt and never pass it, and the first that the simulator spoils gives the cores back |
 | [One tester on both engines](simulated-runs.md) | The real roles are tasks of one process, whose every random number follows from the seed |
+| [Looking inside a replay](looking-inside-a-replay.md) | The simulator pauses where no task can tell, and a probed byte has a shadow |
+| [A real run that kept no evidence](evidence-of-real-runs.md) | Copy the disks unfrozen between two batches, and unwind stacks from outside |
 | [Store clients as guests](clients-as-guests.md) | A small program serves the built-in adapters, through a protocol that mirrors their traits |
 
 ## Testing the tester
@@ -185,3 +198,4 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Readers of a result that import the whole system](layers.md) | Put the result types in the lowest layer |
 | [Packages that run anywhere](packaging.md) | One static glibc build, tried from the unpacked image |
 | [A manual that a newcomer can read](manual.md) | Rewrite it around what a user sees, and generate the fields of a plan |
+| [Upgrading from older builds](earlier-upgrades.md) | The changelog starts at `5347624e`, and the steps before it are here |

@@ -18,3 +18,16 @@ So no change to the library alone reaches 25,000.
 
 `Adapter` is written once, as coroutines, and a thread runs one to its end with a single `send`. A second class for asyncio would have repeated every rule about
 sessions, acknowledgements and errors. Under asyncio the loop reads the sockets, outside any request, so the end of a connection is seen at `StreamReader` instead.
+
+## Java
+
+The Java library has the Go library's pool, a kept thread for each request in flight, and one write for all the answers that are ready. [It was timed](../docs/results/benchmarks.md#adapters) only on a busy machine, and was not tuned.
+
+| Choice | Why |
+| --- | --- |
+| Its own JSON, in under 200 lines | The JDK has none. A library might clash with the version that a store's client needs, and `conform` starts a cold JVM for each rule |
+| Platform threads | Virtual ones need Java 21, and Debian 12 has 17 |
+| A plain `IOException` is `unreadable` | Jackson and Protobuf throw its subclasses for a reply that they can't decode. Calling it `unknown` would hide damage |
+| No test framework | The tests then need only a JDK, and no download |
+
+`conform` passed the example 20 times of 20, three at a time on two overloaded cores. Thirteen seeds of its simulated run all passed, and replayed identically.

@@ -3,7 +3,7 @@
 **Problem.** Garage loses an object when a later write of it is interrupted. That write's outcome is unknown, so it proves nothing and is in no witness. The report blamed the kind of fault that most witnesses spanned, a slow disk.
 Shrinking began from whole episodes, and went from 52 steps to 25 in three minutes.
 
-**Decision.** `verdict::causes` reads each violated key's requests from the record, and ranks the faults by how they touched those. The report and `shrink` share it, and no verdict depends on it. The weights were set by hand.
+**Decision.** `verdict::causes` reads each violated key's requests from the record, and ranks the faults by how they touched those. `shrink` takes its first guesses from it, and no verdict depends on it. The report led with it too, until it blamed clock faults for two races that involve no clock; it now names a cause only [by experiment](experiments.md). The weights were set by hand.
 Shrinking alternates its guesses with whole episodes, since a bug may need a fault that touched no request.
 
 A single step of the run was not enough for Garage. The pause that had interrupted the write reproduced the loss once, and then in 0 of 6 fresh runs. So if most violations follow a write that was interrupted at a live node,

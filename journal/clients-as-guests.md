@@ -71,3 +71,4 @@ its SIGTERM cancelled the trial in progress, as it cancels any run, and `doctor`
 
 Of 44 first runs, two lacked the files and the option above, and one more did not pass: `etcd-all` ended in a store failure. Its log shows etcd 3.4.23 starting while every read failed with `EIO`.
 etcd renamed each of its snapshots to `.broken`, and every later start ended with `wal: slice bounds out of range`. The renames are etcd's own, so the emulator is not suspected. It has not been tried on the real engine.
+A simulated hunt of etcd 3.6.8 ended with the same line, after a start at which every read had failed.

@@ -37,3 +37,5 @@ Hot keys, bursts, backlogs and idle stretches were not measured alone, and nor w
 The next things to try are idle stretches on the timers of set `b`, and a burst while the search waits for a checkpoint.
 
 The correct stores of `bench/blind` passed all 16 simulated runs with drawn loads that finished, none of them of the sharded store. The reference store passed each of 18 plans, for all of its models, at 40 op/s with bursts and an idle stretch of 12 s.
+
+[A larger measurement](simulated-search.md) later found that the plan's steady rate beats a light load in simulation, and most simulated runs now have it.

@@ -4,6 +4,39 @@ The results pages had grown to 9,500 words, and mixed figures of the present des
 Measuring all of them again needs days and 80 machines, and deleting them would lose the baselines of other entries. So [the benchmarks](../docs/results/benchmarks.md) keep what was measured on the present design,
 and the pages as they stood at `9fe3cfe2` follow here. "Now" means the time of each measurement.
 
+## Superseded comparisons
+
+The benchmarks give only the latest figure of each kind. These are the earlier halves of their comparisons. `8b7b9b7c` ran in turn with the build that became `5347624e`.
+
+| Measure | `8b7b9b7c` | Later |
+| --- | --- | --- |
+| Real tries that caught a bug of `t`, of 24 | 15, with two cut off | 17, with one cut off |
+| Of `u`, of 16 | 4, of 12 armed | 7, of 12 armed |
+| Of `k`, of 16 | 5, of 7 armed | 7, of 10 armed |
+| Cores for three nodes at 2,000 op/s | 1.19, 0.97, 1.09 | 0.74, 0.70, 0.75 |
+| Seconds before the load | 1.06, 1.05, 1.08 | 0.52, 0.77, 0.51 |
+| Seconds after it | 1.42, 1.39, 1.58 | 0.40, 0.38, 0.41 |
+| Million op/s checked on one core | 1.65, 1.59, 1.65 | 1.74, 1.62, 1.71 |
+| On eight | 4.5, 4.2, 4.0 | 6.2, 5.0, 6.1 |
+| Op/s through a Python adapter with threads, of 3,000 offered | 1,597 to 1,729 | 3,000 |
+
+Two pairs do not establish a gain on the blind sets, though the three below agree.
+
+Simulated hunts of 120 CPU-seconds can't be compared between these commits. The first had up to 26 tries at once on 32 logical cores, and the second up to 49.
+
+| Set | Commit | Caught, of 48 | In each third | Provoked and not seen | Never provoked |
+| --- | --- | ---: | --- | ---: | ---: |
+| `k` | `82336646` | 34 | 13, 9, 12 | 5 | 9 |
+| | `f445731a` | 25 | 8, 7, 10 | 5 | 18 |
+| `u` | `82336646` | 37 | 14, 12, 11 | 9 | 2 |
+| | `f445731a` | 40 | 14, 11, 15 | 5 | 3 |
+
+On three nodes `f445731a` caught 192 of 213.
+
+Two estimates of a night's verdict were too low. We expected 275 s for registers, from 57,000 final reads a second, and 200 s for FIFO queues, from a drain at 40,000 op/s. Runs of 20 minutes then showed that both are slower.
+
+The campaign of correct stores had passed 37 simulated runs of 37, with 5,813 faults, on `72ff32eb`.
+
 ## The unread sets, pair by pair
 
 Each cell has the catches of each pair, which alternated with `8b7b9b7c`.
@@ -502,9 +535,31 @@ Those runs had eight drivers. These two had ten, lasted a minute, and each lost 
 
 **Thirty runs at once on a thousand separate machines have not been tried.** `bench/fleet/together` is the command for that.
 
+### Each nightly plan for 20 minutes
+
+Each nightly plan ran once for 20 minutes, with `--var workers` raised from the shipped 2,000 as the table says, on 25 one-core VMs. The three ran at once on one fleet, and each lost a tester's machine in its twelfth minute. **All three passed with no gap in the record. The queue plans held their rate within 1%, and the register plan was 4% short.**
+Those VMs' network tunnel takes about 40% of a core, and their hosts took a further 17%. [The journal](where-the-time-goes.md) has the method, and where the time goes.
+
+| | Registers | FIFO queues | At-least-once queues |
+| --- | --- | --- | --- |
+| Workers; drivers | 4,000; 4 | 4,000; 6 | 8,000; 4 |
+| Mean op/s, of 40,000 | 38,437: **missed** | 39,946 | 39,764 |
+| Faults | 1,296 | 1,982 | 1,868 |
+| Timed out or otherwise unknown, in partitions; with no fault | 5.7%; 2.7% | 8.1%; 3.2% | 12.3%; 6.8% |
+| The lost machine had | A driver | A recorder, a clock and the standby controller | The nemesis, a clock and the standby controller |
+| Seconds from the load's end to the verdict | 208 | 210 | 129 |
+| Keys or queues | 2,856,828 | 223,802 | 30,006 |
+| The tester's µs an operation, during the load | 83 | 109 | 95 |
+| Peak MiB of a checker; controller; recorder | 263; 151; 41 | 230; 164; 183 | 412; 152; 42 |
+| ... of a driver; nemesis; agent | 58; 72; 57 | 51; 63; 58 | 95; 73; 54 |
+
+**As shipped, the plans miss their rate on such machines.** With 2,000 workers they made only 32,100, 34,700 and 21,600 op/s, in short runs, since the store took 37 to 45 ms at the median. On one large machine 2,000 workers hold the register plan's rate.
+
+No run there was longer. By extrapolation, a night's 5 million registers would take 6 minutes to read, against a goal of 5. A night may use nine times as many FIFO queues, so that plan is likely to miss the goal too.
+
 ### Faster clocks
 
-`bench/speed --sets refstore q --speeds 1 4 8 --seeds 2 --seconds 42 --budget 215` gives each try two cores. A [lead](../docs/reference/faults.md#speed) counts as a catch, so its replay is not timed.
+`bench/speed --sets refstore q --speeds 1 4 8 --seeds 2 --seconds 42 --budget 215` gives each try two cores. A lead counts as a catch, so its replay is not timed.
 The etcd row is one 30 s run at each speed, with `--sets etcd`.
 
 | Caught; episodes a minute | Speed 1 | 4 | 8 |

@@ -55,3 +55,13 @@ also waits for a checkpoint, a restart or enough operations.
 
 **A hunt gets no runs at speed by default.** The reference store's leads came 2.5 s sooner, which is about what a replay takes to start and fail, and set q gained nothing. Such runs also add nothing to a pass, and a lead
 that no replay shows makes a hunt invalid. Not measured: how often a replay reproduces a lead (`bench/speed --hunt`), and the time to a real store's known bug, where the gain should be largest.
+
+## Removed
+
+The simulated engine skips all idle time, replays exactly, and its violations stand, so `store.speed` had nothing left to offer. [Hunts now simulate by default](both-engines.md).
+Its code is gone: the conversion of a plan's times, the rewriting of call sites, and the shim's own waits. `git show 82336646:crates/core/plan/src/speed.rs` and its neighbours have it.
+
+| What is left | Why |
+| --- | --- |
+| The field and the flag, with no effect | A plan that loaded must go on loading. A file's times were always by the store's clocks, so it now means what `--speed 1` meant |
+| `verdict/src/faster_clocks.rs` | A stored run at speed would otherwise be checked as a true one, and could pass or blame its store |

@@ -13,7 +13,7 @@ Faults began only once the store was ready, so the code that creates its files a
 | What may excuse it? | The host's own problems, by the rules for any exit or silence. The start is then repeated, with the crash | |
 | Is it on by default? | No. `faults.first_start` names the worst crash that the store survives | Part of `kinds = "all"`. Many stores expect an operator to clear a half-made directory |
 | Which nodes? | Those that begin at once, with no `init` | All. A crash in a plan's own script says nothing of the store |
-| Is the crash owed? | No | A fallback to a crash on a timer, which would mostly fall after the start |
+| What if no node reaches its step? | The cluster is set up again with an eighth of the step, and then with the first | A crash on a timer, which would mostly fall after the start. `invalid` at once, which a correct store with a short start would get on most seeds. A pass, which was the first design ([L-802](bugs/L-802-first-start-never-crashed.md)) |
 
 ## A wrong guess
 

@@ -26,4 +26,4 @@ On 32 cores, with starts recorded ahead and `--linger=4ms`, in µs an operation.
 The store is still the largest consumer in both plans. A third of its samples are in waking threads and switching between them, so its cost follows its batches and not its requests.
 `--linger` makes those fewer, but [hides a seeded bug](flat-operations.md#a-wrong-guess). No rate above 400,000 was tried.
 
-The mode is off by default: stores that lack the command must go on working, and the requests of the first 50 ms after a lost packet do wait for it.
+The mode was at first off by default, since stores that lack the command must go on working. [A large driver now asks the store](holding-the-rate.md), and its links may be silent for 150 ms. The requests of that time after a lost packet do wait for it.

@@ -46,11 +46,11 @@ A cancellation is the one input that arrives in true time. The supervisor looks 
 
 A simulation that fails is reported as a problem of its machine. The existing rules then excuse every silence and crash after it, and no violation before it.
 
-A store failure is first a lead, as in a run at speed. The command then runs the plan with no faults, and judges the folder again with that control's verdict among the facts. So `faultline check` reaches the same verdict.
+A store failure is first a lead. The command then runs the plan with no faults, and judges the folder again with that control's verdict among the facts. So `faultline check` reaches the same verdict.
 The first control had the plan's whole duration, which for a ten-hour plan that failed fast was absurd. It now has the failed run's.
 
 Replaying every failure would double the cost of a shrink, in which most runs fail. One command replays each signature once.
-An interrupted hunt at first went on to replay its runs' failures, and 3 of 75 hunts had not ended 40 s after SIGINT. That this was their cause is likely, and was not shown.
+An interrupted hunt at first went on to replay its runs' failures, and 3 of 75 hunts had not ended 40 s after SIGINT. That this was their cause is likely, and was not shown. [M-301](bugs/M-301-interrupted-hunt-waits-for-a-simulation.md) has the rest.
 
 ## Where the tester's time goes
 

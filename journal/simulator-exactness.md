@@ -55,6 +55,33 @@ We did not find which loop. A process that generates code is now not stalled, an
 No such loop showed in 245 seeds of etcd, 243 of the blind Raft store and 138 of the reference store, each with five kinds of fault at 100 op/s.
 If a store without generated code ever has one, the third option is the next to build.
 
+## The JVM
+
+Not stalling the JVM was not enough. Two of the first six runs of ZooKeeper's plans spun in `SharedRuntime::handle_wrong_method`, which a Java thread repeats until
+the compiler's thread has finished replacing a method. That thread had been switched out at a call. A turn takes several locks, and saves the flags with `pushf`, at which the search for a cycle gives up.
+
+| Option | Verdict |
+| --- | --- |
+| Switch a JVM's threads only when one blocks | It can block in the same place, and Java's own races would hardly ever show |
+| Teach the search `pushf` | Three laps of thousands of instructions, at 17 µs a step in a virtual machine. It still fails on a loop that counts |
+| Start again with a note to preempt there | Costs the 10 s and a second run, in one run of three |
+| **Count the atomic instructions of the virtual machine, in stubs, and end a time slice at every 4,096th** | Chosen |
+
+An instruction gets its stub when its breakpoint first fires. It must have the five bytes that a jump needs, and overwrite the flags that `dec` changes. That leaves out
+glibc's mutex, and includes the JVM's fences and reference counts. A loop that never ends now ends as a storm, at the same point in every replay.
+
+Atomic instructions in generated code are neither counted nor stalled, since nothing tells where its instructions begin, and the JVM patches and moves them. That costs races, and not exactness.
+
+At 100 op/s the simulation then showed what the real engine has shown of `zookeeper.toml`, `zookeeper-all.toml` and `zookeeper-repair.toml`, with no spin in six runs of the last two. `zookeeper-log-gap.toml` and `zookeeper-snapshot-overwritten.toml` had already shown their bugs.
+One failure looked like the emulator's: after an early power loss, 3.8.0 said `No snapshot found, but there are log entries`. It does not sync `snapshot.0`, and the real engine showed the same with `persistence = "journal"`.
+
+With that first start saved, three servers passed under power losses of all at once, and lost acknowledged writes with `forceSync=no`. Each had one run.
+
+A JVM's start takes about a CPU-second and hardly any virtual time, so a server that can't start is dear: one was started 368 times in 112 virtual seconds.
+[Two end-to-end tests](patches/simulated-zookeeper-and-go-tests.patch), of ZooKeeper and of the adapter in Go, were written and have not been run.
+
+`kafka.toml` passed its one run unchanged. PostgreSQL needs [System V shared memory](patches/system-v-shared-memory.patch), which agrees with Linux in its test, and then `PR_SET_PDEATHSIG`. RabbitMQ first needs descriptors to be passed.
+
 ## Calls against the real kernel
 
 The same C programs run on Linux and in the simulator. Fixed scripts found the missing `sendfile`, and a test fails if any emulated call but `sync` is made by none of the programs. Seeded random sequences found five differences within 40 seeds of 300 calls:

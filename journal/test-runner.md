@@ -16,6 +16,7 @@ The script's limits had passed ten times in a row, so `.config/nextest.toml` fir
 Three kinds of test get more than before.
 
 - The checker's differential tests use every core. Within one suite they shared a thread pool, but as separate processes each has its own. So they run alone, and first.
+- Eight real runs must blame their store for a missed limit, and signal a process, so they can't be simulated. One was rightly `invalid` while the host took 37% of the CPU time. They run alone too, which adds about 3 minutes. Accepting `invalid` there would have hidden a false report of a starved host.
 - Two sandbox tests run their whole suite again with fewer privileges. Each counts as 4.
 - Hunts, batches and shrinking may have two runs at once. Each counts as 2.
 
@@ -68,6 +69,25 @@ SIGKILL that the server sent itself reported as an exit. Their group had been ra
 so init knew of none. It now sees the gap in the calls' numbers, and 103 of 103 passed. Several copies on one or two cores show in a minute what idle cores never do.
 
 The wrong guess was that `nice` would keep builds out of the suite's way. With builds in other shells at `nice` 19, the load still reached 370.
+
+### No test starts anyway
+
+At 3,290 tests that rule lost a whole submission. The host was busy throughout, so the ten extra tests each waited their two minutes and then started anyway, and hunts, which are in no group, never waited.
+Twenty ran at once on a host that had room for fewer. Three failed:
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| A violation before a gap | Beside a gap, a shortage of CPU time is one more reason, and the test compares the whole headline | Simulated |
+| A missed recovery in a killed run | No store is blamed for a missed limit during a shortage | Runs alone |
+| A fleet's hunt and its shrinking | It allowed 15 s for two trials in a row, and the hunt's first run had taken over 10 | The search ends by itself, after 20 fresh runs. So does a local hunt's, which had the same limit |
+
+To find every test of the first two kinds, a build was made that always reports a shortage. It ran 214 end-to-end tests: the first 92, and the 122 others whose code names a store failure, a headline or a list of reasons.
+Ten failed: those two, and the eight that already ran alone. Do the same for a new test that needs a real store blamed, by setting `MAX_MEAN_DELAY` to zero.
+
+Now seven tests that start clusters always run, and others start only after a second in which the machine was half idle and lost under a tenth of the time that it wanted.
+None starts because it has waited. The suite still ends on any host, since a waiting test takes the next of those places that falls free.
+With six places, and 45% of the CPU time stolen, none of the first 160 tests failed, but the suite would have taken over an hour. So after 30 minutes it gains a place every three.
+Making a starved test again was not tried: it would hide a tester that starves itself.
 
 ### Tests that measured the host's wake-up latency
 

@@ -13,45 +13,50 @@ That takes the run's 25 machines and one for etcd.
 
 ## The method
 
-Single runs of a release build of `cec993aa`, with seed 11, on virtual machines of one core and 4 GiB (AMD EPYC), with a round trip of 2 ms.
+Single runs of release builds, with seed 11, on virtual machines of one core and 4 GiB (AMD EPYC), with a round trip of 2 ms.
 Their network is a tunnel that each machine's own core runs, and their speeds differ by up to two times.
 `bench/fleet/host` ran each agent with `SAMPLE_SECONDS=1`, and `bench/fleet/breakdown` made the tables from the samples. So a machine's finish is known to a second, and the sampler's own CPU is among the machines' figures.
 
-The plan as shipped can't do the job (see the variants below). The main table is of the best variant with the brief's 2,000 workers: shared connections, and six drivers on ten tester machines.
-**Its load was five minutes and not six hours.** It passed, with 13.7 million operations on 953,993 keys, under 826 faults.
+The table is of the plan after [the changes that this entry led to](holding-the-rate.md), with four drivers, and 4,000 workers where it then shipped with 2,000. Two other runs shared its etcd, and a driver's machine was lost in the twelfth minute.
+**Its load was 20 minutes and not six hours.** It passed, with 55.3 million operations on 2,856,828 keys, under 1,296 faults. The sections after the table are of the earlier build, `cec993aa`, on another cluster.
 
 ## The table
 
 | Phase | Took, s | Limit, s | Half of the machines done | 90% | Last | Long tail | Why the last were last |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
-| Start | 2.1 | 0.6 | 2.1 | 2.1 | 2.1 | under 1 | All wait for the store's first elections |
-| Load: 12 million operations offered | 308, for 10.9 million | 300 | 308.1 | 308.2 | 308.2 | under 1 | The clock ends it, after the last episode's heal |
-| Heal | 0.1 | 0 | 0.1 | 0.1 | 0.1 | under 1 | |
-| Final reads: 2.9 million | 50.2 | 4.8 | 49.8 | 50.2 | 50.2 | under 1 | Keys are dealt out in rounds, so all end together |
-| Verdict | 1.2 | 0.1 | | | | | One controller |
-| Archive and fetch | 27 | 2 | | | | | Not sampled by machine |
-| **All** | **389** | **308** | | | | | |
+| Start | 2.4 | 0.6 | 2.4 | 2.4 | 2.4 | under 1 | All wait for the store's first elections |
+| Load: 48.6 million operations offered | 1,215, for 46.7 million | 1,200 | 1,215 | 1,215 | 1,215 | under 1 | The clock ends it, after 7 s of incidents and the last episode's heal |
+| Heal | 1.0 | 0 | 0.9 | 1.0 | 1.0 | under 1 | |
+| Final reads: 8.6 million | 204 | 22 | 203 | 204 | 204 | under 1 | Keys are dealt out in rounds, so all end together. Each round waits for its slowest driver |
+| Verdict | 2.3 | 0.1 | | | | | One controller |
+| Archive and fetch | 72 | 8 | | | | | Not sampled by machine |
+| **All** | **1,497** | **1,231** | | | | | |
 
-The limits are estimates. The start's is one election of the store. The load's is its duration. The final reads' is the floor of 10 µs of CPU for a request and its reply, on the six drivers' cores. The archive's is two copies of about 200 MB at 2 Gbit/s.
+The limits are estimates. The start's is one election of the store. The load's is its duration. The final reads' is the floor of 10 µs of CPU for a request and its reply, on the four drivers' cores. The archive's is two copies of about 1 GB at 2 Gbit/s.
 
-**A request took 31 ms at the median, and 123 ms at the 99th percentile,** against a round trip of 2 ms and a sync of 1 to 5 ms. Before it was sent, its start waited 13 ms for the record at the median, and 30 to 50 ms at the 99th percentile.
+**A request took 37 ms at the median, and 180 ms at the 99th percentile,** against a round trip of 2 ms and a sync of 1 to 5 ms. Before it was sent, the first start of a commit waited 25 ms for the record at the median, and 110 to 160 ms at the 99th percentile.
 
-The machines' time up to the 90% mark:
+The machines' time up to the 90% mark. The lost driver's replacement shared a fifth machine:
 
 | Phase | Machines | Computing | Kernel and interrupts, mostly sending | Taken by the host | On disk | Waiting | The run's own processes, of those | Packets a second |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| Start | All 25 | 6 to 11% | 15 to 19% | 1 to 11% | 0% | 60 to 77% | 8 to 15% | 3,800 |
-| Load | 15 of the store | 16% | 49% | 13% | 0% | 23% | 21% | 12,200 |
-| | 6 of drivers | 23% | 38% | 5% | 0% | 34% | 25% | 9,800 |
-| | 3 of recorders | 10% | 23% | 1% | 3% | 63% | 17% | 3,500 |
-| | 1 of a checker and the nemesis | 20% | 26% | 15% | 0% | 38% | 24% | 7,500 |
-| Final reads | 15 of the store | 15% | 52% | 17% | 0% | 16% | 19% | 14,200 |
-| | 6 of drivers | 21% | 42% | 14% | 0% | 23% | 22% | 13,000 |
-| | 3 of recorders | 14% | 41% | 1% | 5% | 39% | 27% | 5,700 |
+| Start | All 25 | 5 to 9% | 15 to 22% | 0 to 11% | 0% | 62 to 79% | 6 to 10% | 4,100 |
+| Load | 15 of the store | 18% | 45% | 17% | 0% | 20% | 24% | 10,400 |
+| | 5 of drivers | 29% | 35% | 20% | 0% | 15% | 31% | 9,200 |
+| | 3 of recorders | 6% | 17% | 2% | 1% | 74% | 8% | 4,000 |
+| | 2 of checkers | 9% | 14% | 13% | 0% | 63% | 10% | 2,800 |
+| Final reads | 15 of the store | 9% | 26% | 12% | 0% | 53% | 11% | 5,700 |
+| | 5 of drivers | 22% | 26% | 11% | 0% | 41% | 23% | 6,600 |
+| | 3 of recorders | 7% | 20% | 1% | 2% | 70% | 11% | 4,500 |
 
-A packet is counted both inside and outside the tunnel. What the waiting machines waited for is inferred from the requests' times: the drivers for the store's replies, and the recorders for the next commit.
+A packet is counted both inside and outside the tunnel.
 
-During the load the tester's processes took 3.7 cores, or **104 µs an operation**: drivers 41, agents 24, nodes' inits and disks 20, recorders 9, and the rest 10. The store took 50. The floor is about 10.
+During the load the tester's processes took 3.2 cores, or **83 µs an operation**: drivers 32, nodes' inits and disks 22, agents 18, checkers 4, recorders 3, and the rest 4. The store took 58. The floor is about 10.
+At `cec993aa` the tester took 104: drivers 41, agents 24, nodes' inits and disks 20, recorders 9, and the rest 10. The store took 50.
+
+**The rate was 4% short with no fault in force as well,** so faults are no longer the cause. The drivers' machines were saturated in a quarter of the seconds, and one of the store's was only 3% idle. The FIFO plan beside it, with six drivers, held its rate. So six would probably do here too, which was not tried.
+
+**The final reads are now the long phase,** at 42,000 a second where the earlier cluster made 57,000. Most machines are half idle, while one of the store's is 4% idle. We infer that each round waits for that node, which has a fifth of the keys. Reading shard by shard halved the packets, and can't be shown to have saved time.
 
 ## The variants
 
@@ -64,7 +69,7 @@ During the load the tester's processes took 3.7 cores, or **104 µs an operation
 | 6,000 workers | 74 | 40,000 | 39,037 | 40,967 | 40,433 | 11.2% | 25% | pass |
 | 6,000 workers, no faults | 33 | 120,000 | 96,436 | 96,436 | | | 7% | pass |
 
-## What it shows
+## What those showed
 
 **There is no long tail. The machines are busy with packets, and the workers wait for them.**
 
@@ -84,10 +89,7 @@ During the load the tester's processes took 3.7 cores, or **104 µs an operation
 
 ## What to try, in order
 
-The nightly plans now have shared connections and six drivers. None of these has been built:
+The five things that this entry first listed [have been tried](holding-the-rate.md). So have six drivers for the register plan, and a quicker FIFO drain, and [that entry](full-fleet.md#where-the-time-goes) has the table of the plan as it ships. These have not:
 
-1. Give an operation its worker only once its start is durable, re-reads too. That takes 13 of the 57 ms, where 7 are needed.
-2. Hold the requests to silent nodes nearer to 5% of the load. That frees about 100 workers, which is not enough alone.
-3. Bound re-reads by a share of the rate, and check that the seeded bugs are still caught.
-4. Find what the agents do under faults. They took 0.45 cores with no faults and 0.85 with them, which is half as much as the store.
-5. Send fewer, larger packets to the store in the final reads, where no fault is in force and latency is worth nothing.
+1. Merge the agent's many periodic checks into fewer wake-ups.
+2. Deal out the next round of final reads before the last has ended, so that a slow node always has work and holds up no other.

@@ -10,7 +10,7 @@ is waiting, and any panic in a driver are *client failures*. The driver commits 
 One of them makes the run invalid. The load goes on, since a violation may still be found. `faultline-verify` refuses a pass with one.
 
 **The libraries.** The first fix listed the errors that mean damage, and missed the rest, such as the `ValueError` of a checksum. The default is now the other way round: an error is `unreadable` unless
-[something explains it](../../docs/reference/adapters.md#in-python-or-go). A simple client raises the same errors at a closed connection, so the Python library wraps `socket.recv` to see whether the call's last read found the connection's end.
+[something explains it](../../docs/reference/adapters.md#in-python-go-or-java). A simple client raises the same errors at a closed connection, so the Python library wraps `socket.recv` to see whether the call's last read found the connection's end.
 At first any end excused an error. That hid all damage from a client that always reads to the end, as in HTTP/1.0, and the first reply after a reconnection. Now an end that follows some bytes is no excuse for a kind of request
 that also reads to the end when it succeeds. A TLS socket was not watched, so a kill made such a client's run invalid.
 Excusing an error whenever a fault overlapped it was rejected. A store serves damage mostly just after a fault, and a pooled connection that a kill closed fails long after it.

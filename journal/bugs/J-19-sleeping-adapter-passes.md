@@ -15,7 +15,8 @@ Under load the two look the same. A sleeping adapter sends, is answered, and wai
 
 If a driver sent under 90% of its rate through a program, its first 3 to 6 calls after the load go one at a time. If 4 of them spend 10 ms and half of their time before their first segment or after their last, the driver logs that.
 The run then needs 80% of its rate while no fault is in force, as for any shortfall of the tester's. Measuring after the load disturbs no probe, and costs nothing in a run that kept its rate.
+The store's limit runs for the requests that wait meanwhile, so a call that lasts an eighth of `ready.heal` ends the measurement.
 
-Tests: `as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall`, and for a slow store `as_root_a_pass_of_a_slow_store_gives_the_rate_that_was_tested_in_its_headline`.
+Tests: `driver/tests/driver/adapter_delay.rs`, `as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall`, and for a slow store `as_root_a_pass_of_a_slow_store_gives_the_rate_that_was_tested_in_its_headline`.
 
-It misses an adapter that sleeps only in writes, only between two round trips of one call, or only under load, and one that does not use TCP. `workload.min_rate` still limits those.
+It misses an adapter that sleeps only in writes, only between two round trips of one call, only under load or for longer than that eighth, and one that does not use TCP. `workload.min_rate` still limits those.

@@ -1,17 +1,38 @@
-# J-9 Damage to a reply's length looks like a stall
+# J-9 Damage to a reply's length looked like a stall
 
-Status: open.
+Status: fixed, with a limit.
 
 - **Found by** a review of the known limits. It is also listed as W-21.
-- **How it shows.** A client waits for bytes that never come, and the operation is an ordinary `unknown`.
-- **Why it is hard.** A paused node, or a cut link, leaves a prefix of a correct reply. So calling each partial reply unreadable would make correct stores `invalid`. Only the bytes that did come can tell the two apart.
-- **Fixed for RESP,** in the `refstore` and `redis-sentinel` adapters. No value holds a carriage return, so an unfinished string that has one is unreadable.
-- **Fixed for Kafka.** No prefix of a response can be decoded, so an unfinished frame that can be is reported when its connection closes.
-- **Tests.** `a_reply_whose_length_is_too_great_is_lost`, and those in `refstore/transport.rs` and `kafka/connection.rs`, which try every prefix of a correct reply.
-- **What is open.** The client libraries of etcd, NATS, RabbitMQ, ZooKeeper and PostgreSQL, and those of adapter programs, do not show a partial reply. A damaged HTTP/2 frame from etcd while no call is open is missed too, and so is a header line that has lost its colon in Go.
-  `known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost` shows the first.
-- **Counting bytes below the adapter is not enough.** Bytes that come after a request and complete no reply are also what HTTP/2's window updates, NATS's pings and the first steps of a transaction look like. And nothing below a program says which connection has which request.
-  A relay that keeps each connection's unparsed tail would work for the built-in protocols, at the cost of a copy of every byte.
-- **What that relay would take.** The NATS and ZooKeeper libraries dial for themselves, so each of their requests would cross two more sockets. Each of five protocols also needs its own rule for a tail that no correct prefix can have, such as one that ends in PostgreSQL's `ReadyForQuery`. It has not been built.
-  Meanwhile no client gets a wrong value from such a reply. The call counts as unanswered, as if the store had dropped it, and later bytes that complete the frame are decoded and checked.
-- **What can't be known.** A RESP array whose count is too great is a prefix of a correct reply.
+- **How it showed.** A client waited for bytes that never came, and the operation was an ordinary `unknown`. So the run could pass.
+- **Why it is hard.** A paused node, or a cut link, leaves a prefix of a correct reply. Calling each partial reply unreadable would make correct stores `invalid`.
+- **Fix.** Each built-in adapter reports bytes that no correct frame of the stated length begins with, which rules out a pass. RESP's and Kafka's own parsers do that. For the others, `adapters/src/unfinished_frames/` watches the socket below the client library.
+
+| Protocol | An unfinished frame has ended if |
+| --- | --- |
+| RESP, NATS | A value holds a carriage return, or NATS's headers have had their empty line |
+| Kafka | It can be decoded |
+| PostgreSQL | It ends with `ReadyForQuery` |
+| AMQP | Its method or properties can be decoded, and the end byte follows. Or a body holds that byte |
+| ZooKeeper | Its length is none that its first 20 bytes allow |
+| HTTP/2 | It holds its own call's trailer, or a frame of a fixed length states another |
+
+- **HTTP/2's trailer needs another rule,** since any prefix of its fields is a whole trailer. It is reported if the client gives up on an open connection that has stopped inside one, after fewer than 500 bytes. TCP does not cut so few, and a server would have to stall between two writes within a block of about 2 bytes.
+- **Cost.** The libraries of NATS, ZooKeeper and RabbitMQ dial for themselves, so they are given a port on the loopback device, and each request crosses two more sockets. etcd's and PostgreSQL's take a wrapped socket.
+  The port is in the client's own network namespace, which no other run shares.
+  With a NATS bucket at an offered 2,000 op/s, in three alternating pairs of development builds on an overloaded machine, the tester took 953, 647 and 607 µs an operation without the relay, and 1,115, 751 and 778 with it.
+  That is 16 to 28% more, of which some is fixed cost over fewer operations. It was not measured on a quiet machine.
+- **Real stores** passed one run each under their examples' faults: `etcd-watch`, `nats-sync-always`, `postgres-serializable`, `rabbitmq-quorum` and `zookeeper-session`. `nats-log` was `invalid` on a starved host, with a slow recovery and no unreadable reply, and passed in simulation.
+- **Tests.** `unfinished_frames/tests.rs` cuts each kind of reply at every byte, and overstates each length. `tests/broken_frames.rs` does that below each real library.
+
+## Rules that lost
+
+| Rule | Why not |
+| --- | --- |
+| Count the bytes that complete no reply | Window updates, pings and the first steps of a transaction look the same |
+| A frame that stays unfinished while no fault is in force | A fault is in force for about half of a run, so one damaged reply would pass half of the time. And a starved server stalls within a large reply, which would make correct runs `invalid` |
+| Keep the connection open until the frame ends | A kill, or the store's own idle timeout, closes it first and leaves the question open |
+
+## The limit
+
+Some damage leaves exactly a prefix of a correct reply, which no tester can tell from a stall: a count of RESP elements or an AMQP body size that is too great, a trailer's length after a long reply, and a length in an etcd watch until later frames fill it.
+Nothing below an adapter program knows its protocol, so a program must find such a frame itself. In none of these does a client get a wrong value, and later bytes that complete the frame are decoded and checked.

@@ -772,7 +772,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
 | [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
 | [J-8](J-8-adapter-calls-damage-unknown.md) | Fixed | Nothing stopped an adapter from calling a damaged reply `unknown` |
-| [J-9 = W-21](J-9-damaged-length-looks-like-a-stall.md) | Open | Damage to a reply's length looks like a stall |
+| [J-9 = W-21](J-9-damaged-length-looks-like-a-stall.md) | Fixed | Damage to a reply's length looked like a stall |
 | [J-10 = W-16](J-10-soft-recovery-limits.md) | Fixed | Recovery limits are soft |
 | [J-11](J-11-full-disk-excuse-outlives-its-node.md) | Fixed | A full disk excused the exits of a node that had not noticed it |
 | [J-12](J-12-recreated-node-and-an-armed-crash-point.md) | Fixed | A node that was created again was excused by a crash point that had not fired |
@@ -887,7 +887,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-49](W-49-team-certificate-opens-etcd.md) | Fixed | Only two flags of etcd kept teams out of it |
 | [W-54](W-54-role-keeps-the-agents-capabilities.md) | Fixed | A role of an agent without root could read the agent's credentials |
 | [G-400](G-400-lag-hides-slow-requests.md) | Fixed | A driver's short lags hid a store's long stalls |
-| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Fixed | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
+| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Open | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
 | [G-402](G-402-later-commit-hides-a-lost-one.md) | Fixed | A log's later commit hides a lost one |
 | [G-600](G-600-watch-keys-never-read.md) | Fixed | A `watch` run passed although a node had lost its keys |
 | [G-604](G-604-log-node-never-polled.md) | Fixed | A log's node that returned no message passed |
@@ -967,8 +967,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-202](K-202-retired-locks-are-never-fenced.md) | Fixed | Fencing was never tested on a lock that had retired |
 | [K-203](K-203-refused-acknowledgements-pass.md) | Fixed | A queue that refused every acknowledgement for longer than its limit passed |
 | [K-204](K-204-poll-ends-a-consumers-wait.md) | Fixed | A log that refused every consumer for longer than its limit passed |
-| [L-802](L-802-first-start-never-crashed.md) | Open | A plan with `faults.first_start` can pass with no crash in the first start |
-| [L-803](L-803-hung-class-looks-like-chance.md) | Open | A class of request that hangs can be `invalid` in place of a store failure |
+| [L-802](L-802-first-start-never-crashed.md) | Fixed | A plan with `faults.first_start` could pass with no crash in the first start |
+| [L-803](L-803-hung-class-looks-like-chance.md) | Fixed | A class of request that hangs could be `invalid` in place of a store failure |
+| [M-801](M-801-no-fresh-cluster-in-simulation.md) | Fixed | A simulated store that failed after a crash in its first start was `invalid` |
+| [L-602](J-19-sleeping-adapter-passes.md) | Fixed | Calls that hung while an adapter was measured held up the final requests |
 | [K-205](K-205-refused-class-looks-like-chance.md) | Fixed | A store that refuses one class of request may be only `invalid` |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
@@ -994,12 +996,30 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-600](K-600-no-repair-after-a-disk-fault.md) | Fixed | A damaged node that exited during a disk fault did not get the plan's `repair` |
 | [K-601](K-601-owed-restart-forgotten.md) | Fixed | The loss of the leader during an owed restart in the final reads made the run `invalid` |
 | [L-600](L-600-small-driver-loses-its-only-reader.md) | Fixed | A driver with few workers lost the client through which a cut-off node served stale reads |
+| [M-301](M-301-interrupted-hunt-waits-for-a-simulation.md) | Fixed | An interrupted hunt waited for a simulation without limit |
+| [M-302](M-302-control-keeps-first-start.md) | Fixed | A simulated store that failed only in a crash of its first start was `invalid` |
+| [M-303](M-303-replay-depends-on-the-checkers-speed.md) | Fixed | A replay on a slower or faster machine could differ at the checker's time limits |
+| [M-304](M-304-heal-starts-a-removed-member.md) | Fixed | The heal of a kill started a removed member, and a correct store was `invalid` |
+| [L-4](L-4-unemulated-file-after-a-fault.md) | Fixed | A simulated store that needed an unemulated file only after a fault was blamed |
+| [P-301](P-301-go-malformed-http-head.md) | Fixed | The Go library called some malformed HTTP heads unknown |
+| [P-302](P-302-refused-read-spares-a-watch-store.md) | Fixed | One refused read spared a watch store the final reads of its keys |
+| [P-303](P-303-lost-init-listed-as-network-failure.md) | Fixed | A killed init was also listed as a network failure |
+| [P-304](P-304-schema-refuses-integer-sizes.md) | Fixed | The plan's schema refused a size that is a plain number |
+| [P-305](P-305-stuck-repair-is-excused.md) | Fixed | A node that could never repair its disk was only `invalid` |
+| [P-800](P-800-refused-commits-spread-over-topics.md) | Fixed | A log that refused every commit between two kills passed |
+| [P-801](P-801-interrupted-settled-reads.md) | Fixed | Settled reads that the loss of the nemesis interrupted were not repeated |
+| [M-308](M-308-nats-in-simulated-hunts.md) | Not a bug | NATS did not recover, and lost writes, in simulated hunts |
+| [P-802](P-802-attempt-missing-from-the-result.md) | Fixed | A fault that the store got was missing from the result |
+| [M-305](M-305-untraced-failures-of-nats-and-etcd.md) | Not a bug | NATS 2.10.23 lost writes with operator actions, and a simulated etcd did not restart |
+| [M-307](M-307-cancelled-simulation-spoils-the-hunt.md) | Fixed | A simulation that a hunt cancelled during a slow recovery made the hunt `invalid` |
 | [L-601](L-601-known-bug-on-hot-keys-stops-the-gate.md) | Fixed | A known bug that spoils the hot keys stopped an unchanged build's gate |
 | [L-800](L-800-one-worker-cannot-choose-a-size.md) | Fixed | A driver with one worker took minutes to write a value of a given size |
 | [K-800](K-800-rereads-crowd-out-writes.md) | Fixed | After a fault, a driver with no idle worker may issue no write for seconds |
 | [J-82, for Kafka](J-82-kafka-replies-called-unreadable.md) | Fixed | Correct Kafka replies counted as unreadable |
 | [J-28](J-28-stale-reads-trusted-the-reader.md) | Fixed | A pass of a Jepsen set, counter or bank rested on the file's reader |
 | [N-101](N-101-sentinel-host-names.md) | Fixed | `redis-sentinel` assumed IP addresses |
+| [P-200](P-200-stalls-slow-the-search.md) | Fixed | Stalled threads cost a simulated hunt a third of its episodes |
+| [M-400](M-400-jvm-spins.md) | Fixed | A simulated JVM spun for ever, and the run was invalid |
 | [N-102](N-102-docker-logins-ignored.md) | Fixed | Some logins in `config.json` were ignored, and a pull was never retried |
 | [N-103](N-103-pax-sparse-file.md) | Fixed | A sparse file in a PAX layer was mangled |
 | [N-104](N-104-wrong-image-of-an-archive.md) | Fixed | The wrong image of an index was taken, or none of an archive |
@@ -1014,4 +1034,21 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [L-501](L-501-admitted-on-a-low-estimate.md) | Fixed | A run was admitted on too low an estimate of its disk |
 | [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |
-| J-58, J-67 = W-70, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, L-1 to L-5, L-602, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [M-600](M-600-shrunk-plan-loses-its-roles.md) | Fixed | A shrunk plan could cut a leader's power although only a follower's was allowed |
+| [M-602](M-602-one-missed-step-denies-a-fix.md) | Fixed | One run that missed its step kept `--confirm` from confirming a fix |
+| [P-600](P-600-simulated-shrink-has-no-bound.md) | Fixed | A simulated `shrink` could take many times its limit |
+| [P-601](P-601-no-rate-no-confirmation.md) | Fixed | A fix of a rare race could not be confirmed |
+| [P-602](P-602-fleet-shrinks-without-a-seed.md) | Fixed | A fleet's `hunt --shrink` gave a simulated plan no seed |
+| [M-601](M-601-confirm-on-another-engine.md) | Fixed | `--confirm` took its rate from one engine and its passes from the other |
+| [M-700](M-700-final-reads-of-a-slow-node.md) | Fixed | One slow node kept the final reads going for minutes |
+| [M-800](M-800-fault-at-the-edge-of-an-incident.md) | Fixed | The manual said that every fault of an incident is repeated |
+| [M-802](M-802-final-retry-waits-for-the-batch.md) | Fixed | A correct store was `invalid` if one final read failed in a long batch |
+| [M-803](M-803-simulated-memory-limit.md) | Fixed | A simulated run passed a store that broke its plan's limit on memory |
+| [M-001](M-001-owed-watch-gives-up.md) | Fixed | A correct store whose watches lag by 3 s was `invalid` by chance |
+| [P-500](P-500-expressions-lose-their-type.md) | Fixed | Three lone expressions did not keep their type |
+| [P-501](P-501-role-beside-another-groups-node.md) | Fixed | A script with a role in one group could not name a node of another |
+| [P-101](P-101-slow-fifo-drain.md) | Fixed | A FIFO drain made 6,000 requests a second |
+| [P-102](P-102-refused-final-reads-are-not-paced.md) | Fixed | A group's final reads were not paced while the store refused them |
+| [P-103](P-103-watches-from-old-revisions.md) | Fixed | Every busy agent made etcd scan the fleet's history |
+| [P-104](P-104-search-of-many-queues-takes-minutes.md) | Fixed | The search for messages missing from thousands of queues took 12 minutes |
+| [P-502](P-502-exiting-store-is-an-outsider.md) | Fixed | A store that was exiting was taken for a process outside its node |

@@ -58,3 +58,5 @@ Such an outage withdraws missed limits and failed checks, and no crash or violat
 The test is `as_root_a_network_failure_between_two_heartbeats_is_noticed_and_a_partition_is_not`, over a link between two machines. It replaces one that took a node's own link down for a single frame, on one machine. No host's failure does that, and one lost frame is deliberately no excuse.
 
 Cost: each machine of a run sends and receives 20 small frames a second for each other machine, and wakes 20 times. That was not measured.
+
+A second reader checked that replacement. The old test was wrong: it made one lost frame an excuse, which any real network would give every store. The new one is stricter, since it also requires that a partition and its heal are no outage.

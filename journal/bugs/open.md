@@ -9,18 +9,12 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-58 | A store that outgrows ext4 through a mapping or `io_submit` is blamed if a polled ring frees the space again within 100 ms. |
-| L-5 | Two runs of `nats-hunt.toml` with NATS 2.10.23 and its operator actions failed, one with lost writes and one at a start. Neither is traced to the store or to the actions. Nor is the simulated `etcd-all.toml`'s member that never restarted after read errors. |
 
 ## A crash, a hang or no verdict
 
 | Id | What may happen |
 | --- | --- |
-| L-602 | After a load through a program fell short, a driver's first calls go one at a time ([J-19](J-19-sleeping-adapter-passes.md)). Up to three that hang hold the rest for a timeout each, while the store's limit runs, so a correct store may be `invalid`. Ending that measurement at a call that lasts an eighth of `ready.heal` should fix it. [An untested patch](../patches/adapter-delay.patch) ends the measurement at such a call. |
-| L-1 | Of 157 simulated hunts, 15 did not end soon after SIGINT. An interrupt now skips replays and controls, which was not shown to be the cause. |
-| L-2 | By reading, a simulated run's control keeps `faults.first_start`. A store that fails only in that crash would then be `invalid`, and no `store-failure`. |
-| L-3 | By reading, the checker's time limits are in true time in a simulated run too, so a replay on a slower machine could differ. |
-| L-4 | A file of `/proc` or `/sys` that is not emulated is missing, and the run does not name it. The simulated RabbitMQ client would notice a closed connection late. |
-| J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
+| J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. One was probably M-700. The other, a long wait for readiness just after etcd had stalled, is not traced. Neither recurred in [19 runs](../full-fleet.md). |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
@@ -33,7 +27,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-89 | A run is not archived over a link under 0.53 MB/s, with over about 400,000 files, if two slow machines in a row fail, or if its only copy of a file is damaged. Fetches can exit with 70 for good once a keeper or a disk is gone. |
 | J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
 | J-92 | Under `clock-rate` three RabbitMQ nodes take 78 s to start, not 40 to 50, and may miss `ready.start`. On a fleet that does not confine vsock, a store that needs `io_uring` can't start. |
-| W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The cause is unknown. Thirty runs, and six hours, have never been tried. |
+| W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The likely cause is fixed ([P-103](P-103-watches-from-old-revisions.md)), but that stall was not reproduced. Thirty runs, and six hours, have never been tried. |
 | W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
 | W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
 | W-82 | A correct store gets no pass if its watches lag by over 5%. [The other cases](../exits-and-hosts.md#what-no-tester-can-decide) can't be decided, or were disproved. |
@@ -56,20 +50,19 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-107 | Of real kernels before 6.15, only 6.1 has been tried, and only for exits. There `a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it` fails for a node with no port, which no plan has. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
-| W-93 | A lost write that is soon overwritten is called a stale read. The report can rank the wrong fault first, and stops reading after 500 million of a night's 860. |
+| W-93 | A lost write that is soon overwritten is called a stale read. The report stops reading after 500 million of a night's 860. |
 | W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
 
 ## Leads with no id
 
 Independent testers had no time for these.
 
-- By reading, Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
-- One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end. `shrink` ended with no fresh run in 4 short tries, and `--confirm` refuses such a plan.
+- In `bench/shrink-simulated`, `b04`, `b05`, `h08` and `rename-before-sync` had not finished after 340 s. The hunt, the shrink or a confirmation may overrun its limit.
+- If a smaller simulated plan fails just before the time is up, it has no fresh run. `shrink` then prefers an earlier plan of up to 6 steps that has a rate, so its result may not be the smallest that failed.
 - By reading, a run's saved list of missed recoveries only grows.
-- Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
-- By reading, offsets that lag more than polls could give a false `lost-commit`, and a watch's failed read before its marker is not repeated.
+- One Kafka broker with the default replication of its internal topics is never ready.
 - A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
@@ -77,8 +70,13 @@ Independent testers had no time for these.
 - A correct `watch` store that returns one revision a poll was `invalid` once.
 - Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.
 - After a restart of `fleet up` with fewer machines, `fleet delete` reported success, and the run could be fetched again once the others were back.
-- By reading, a shrunk plan loses the roles of `power-loss.targets`.
 - A slow check command runs twice before the first fault: one of 8 s delayed a script that was due at 3 s to 16.6 s.
 - By reading, the extra registers are not created again after a fault, which matters if each node declares its own. `conform` may miss a `prepare` that resets a log.
-- In the audit's `night-sharded` and `night-queue`, on overloaded cores, the kill of a node's init was also reported as a network failure of its machine, and the runs were `invalid`. In `sharded-disks` the store never met its `disk-full`.
-- The selftest's control `refstore-membership` was `invalid` once on busy cores, with seed 401: a group had no leader after removals of members, kills and partitions. Three repetitions passed. With that seed `amnesiac-votes` was missed.
+- In the audit's `sharded-disks` the store never met its `disk-full`.
+
+## Disproved
+
+| Suspicion | Why it is no bug |
+| --- | --- |
+| Offsets that lag more than polls give a false `lost-commit` | Only a `committed` that is marked `final` is held to that rule, and [the model](../../docs/models/log.md) says that such a read must not lag |
+| Redis with `ttl` and short pauses is falsely blamed | A simulated hunt of Sentinel under pauses had violations in its first 2 runs of 22. Each came within 1.5 s of the end of a pause that had caused a failover, while the Sentinels named two primaries. The original run was not kept |

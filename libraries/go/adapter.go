@@ -182,7 +182,8 @@ func isExplained(err error) bool {
 }
 
 var (
-	malformedHead = regexp.MustCompile(`malformed (HTTP|MIME) |bad Content-Length|unsupported transfer encoding`)
+	malformedHead = regexp.MustCompile(`malformed (HTTP|MIME) |(bad|empty|multiple) Content-Length|bad trailer key|` +
+		`(unsupported|too many) transfer encoding|response headers exceeded|too many 1xx`)
 	// The client found these for itself. Those that the server sends are worded otherwise.
 	malformedFrame = regexp.MustCompile(`connection error: (PROTOCOL|FRAME_SIZE|COMPRESSION)_ERROR|http2: frame too large`)
 	// A store that dies may leave any prefix of a line, which net/http parses as if it were whole.

@@ -271,6 +271,8 @@ func TestMalformedHTTPIsUnreadableUnlessACutCanLeaveIt(t *testing.T) {
 	}
 	for damaged, intact := range map[string]string{
 		"\x00\x00": whole, "HTTQ": "HTTP", "2p0": "200", "e: 1\x00": "e: 12", "X-Value;": "X-Value:", "h: r": "h: 2",
+		"Content-Length": "X-Value", "Transfer-Encoding: chunked\r\nTransfer-Encoding": "X-Value",
+		"Transfer-Encoding: chunked\r\nTrailer: Content-Length": "X-Value: 12",
 	} {
 		if reply := strings.Replace(whole, intact, damaged, 1); isExplainedAfter(reply) {
 			t.Errorf("%q is damaged", reply)

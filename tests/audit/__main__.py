@@ -77,13 +77,14 @@ def audit(parts, jobs, *common, is_whole=False):
     """Each part is a function and its first arguments, and gives a column of the report."""
     with ProcessPoolExecutor(jobs) as pool:
         futures = {name: pool.submit(*part, *common) for name, part in parts.items()}
-
-    def findings(future):
-        if error := future.exception():
-            return {"The run ends, and can be audited": (1, ["".join(format_exception(error))])}
-        return future.result()
-
-    return report({name: findings(future) for name, future in futures.items()}, is_whole)
+        columns = {}
+        for name, future in futures.items():
+            error = future.exception()
+            failure = error and {"The run ends, and can be audited": (1, ["".join(format_exception(error))])}
+            columns[name] = failure or future.result()
+            broken = [promise for promise, (_, examples) in columns[name].items() if examples]
+            print(f"{name}: {'BROKEN: ' + '; '.join(broken) if broken else 'held'}", file=sys.stderr)
+    return report(columns, is_whole)
 
 
 def here(programs, jobs, only):

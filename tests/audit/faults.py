@@ -80,6 +80,10 @@ def showed(case, fault):
     def ran_alone(name):
         return any(spoke(name, since) and not heard(name, "clients", since) for since in (SETTLING_NS, 0))
 
+    def told_the_time(name):
+        """A Redis with no clients may send its peers nothing for a second, but it is asked the time on its loopback."""
+        return during(name, lambda life: sorted(end for _, end, _ in life.readings), 0)
+
     def answered(name):
         spans = windows(case, fault, name)
         replies = ((request, first, last) for life, first, last in spans for request in life.requests)
@@ -95,7 +99,7 @@ def showed(case, fault):
         )
     if fault["kind"] == "client-cut":
         return all(
-            not heard(name, "clients") and (ran_alone(name) or was_silenced(case, fault, name))
+            not heard(name, "clients") and (ran_alone(name) or told_the_time(name) or was_silenced(case, fault, name))
             for name in fault["nodes"]
         )
     return not any(answered(name) or spoke(name) for name in fault["nodes"])

@@ -58,8 +58,12 @@ def change_a_read(case):
 
 
 def delay_a_read(case):
+    """By 50 ms, unless the writes that time the read leave a wider margin."""
     op = the_last_read(case)
-    op.update(start=op["end"] + 50_000_000, end=op["end"] + 60_000_000)
+    offsets = [each.around(op["start"]) for each in case.pairing.offsets.values()]
+    delay = max(50_000_000, 2 * op.get("skew_ns", 0) + max(most - least for least, most in offsets))
+    op.update(start=op["end"] + delay, end=op["end"] + delay + 10_000_000)
+    vars(case).pop("pairing")
 
 
 def change_an_argument(case):
@@ -118,9 +122,13 @@ def move_a_write_to_another_key(case):
 
 
 def leave_a_clock_out(case, driver):
+    """By 2 ms, or by the least doubling of that which gives a false order. A busy machine has wider intervals."""
+    errors = (CLOCK_ERROR_NS << doublings for doublings in range(8))
+    error = next((it for it in errors if would_misorder(case, driver, it)), CLOCK_ERROR_NS)
+    vars(case).pop("pairing")
     for op in case.ops:
         if op["host"] == driver and op["outcome"] == "ok":
-            op.update(start=op["start"] + CLOCK_ERROR_NS, end=op["end"] + CLOCK_ERROR_NS)
+            op.update(start=op["start"] + error, end=op["end"] + error)
 
 
 def leave_the_first_drivers_clock_out(case):
@@ -131,17 +139,22 @@ def leave_the_busiest_drivers_clock_out(case):
     leave_a_clock_out(case, statistics.mode(op["host"] for op in case.ops if op["outcome"] == "ok"))
 
 
-def would_misorder(case, driver) -> bool:
+def would_misorder(case, driver, error: int = CLOCK_ERROR_NS) -> bool:
     """Whether that driver's forged clock orders some write after one that it overlapped. It orders none if the driver
     was killed while its intervals were still wider than the error."""
     acknowledged = [(op, request) for op, request in case.pairing.named if op and op["outcome"] == "ok"]
-    own = [(earliest(op) + CLOCK_ERROR_NS, request) for op, request in acknowledged if op["host"] == driver]
+    own = [(earliest(op) + error, request) for op, request in acknowledged if op["host"] == driver]
     others = [(latest(op), request) for op, request in acknowledged if op["host"] != driver]
-    return any(
-        end < start and first["machine"] == second["machine"] and (first["end"] or math.inf) > second["start"]
-        for start, second in own
-        for end, first in others
-    )
+    # In the order of the forged times, with the latest reply so far on each machine. A start comes before an equal end.
+    events = [(start, False, request) for start, request in own] + [(end, True, request) for end, request in others]
+    replied = {}
+    for _, is_end, request in sorted(events, key=lambda event: event[:2]):
+        so_far = replied.get(request["machine"], -math.inf)
+        if is_end:
+            replied[request["machine"]] = max(so_far, request["end"] or math.inf)
+        elif so_far > request["start"]:
+            return True
+    return False
 
 
 def shorten_an_interval(case):
@@ -150,15 +163,13 @@ def shorten_an_interval(case):
 
 
 def claim_a_fault_early(case):
-    """The first pause, or crash point, of which that is false. It is true if an earlier fault had stopped the nodes."""
+    """The first pause, or crash point, of which that is false. It is true if an earlier fault had stopped the nodes,
+    or if the probe that begins the window was slow."""
 
     def is_true(fault):
-        start = fault["window"]["from"]
-        stops = faults.overlapping(case, {"window": {"from": start - faults.STARTING_NS, "until": start}}, faults.STOPS)
-        claimed = {"window": fault["window"] | {"from": start - EARLY_NS}}
+        claimed = {"window": fault["window"] | {"from": fault["window"]["from"] - EARLY_NS}}
         spans = [span for name in fault["nodes"] for span in faults.windows(case, claimed, name)]
-        has_spoken = any(first < time < last for life, first, last in spans for time in life.spoke)
-        return not has_spoken and any(set(fault["nodes"]) & set(stop["nodes"]) for stop in stops)
+        return not any(first < time < last for life, first, last in spans for time in life.spoke)
 
     kinds = {"crash-point" if case.scenario.plan == "disks" else "pause"}
     candidates = [*faults.injected(case, kinds), *faults.injected(case, {"kill", "power-loss"})]
@@ -174,6 +185,7 @@ def silence_a_node_during_a_client_cut(case):
     case.result.update(faults=[cut], faults_not_reached=excuses)
     for life, first, last in faults.windows(case, cut, cut["nodes"][0], 0):
         life.spoke = [time for time in life.spoke if not first <= time <= last]
+        life.readings = [reading for reading in life.readings if not first <= reading[1] <= last]
 
 
 def invent_a_crash(case):

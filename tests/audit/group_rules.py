@@ -54,7 +54,8 @@ def is_legal_log(ops: list[Op]) -> bool:
         return covered > len(fetch["messages"])
 
     unknown = [op for op in ops if op["outcome"] == "unknown" and "transaction" in op["args"] and not is_void(op)]
-    is_torn = any(is_fractured(op, ops) for op in unknown)
+    sightings = Sightings(ops)
+    is_torn = any(is_fractured(op, ops, sightings) for op in unknown)
     return is_one_to_one(placed) and not shows_a_void_write(ops) and not any(map(skips, fetches)) and not is_torn
 
 
@@ -73,7 +74,27 @@ def placed_by(op: Op) -> list[tuple]:
     return [((fetch["partition"], at), value) for fetch in fetches_of(op) for at, value in fetch["messages"]]
 
 
-def is_fractured(transaction: Op, ops: list[Op]) -> bool:
+class Sightings:
+    """What a topic's replies showed. A topic can have thousands of unknown transactions, and each asks for this."""
+
+    def __init__(self, ops: list[Op]) -> None:
+        #: The operations that saw each value.
+        self.readers: dict[object, list[Op]] = defaultdict(list)
+        #: For each partition: each offset with its value and the operation that showed it, and the offsets that fetches covered.
+        self.placed: dict[int, list[tuple]] = defaultdict(list)
+        self.fetched: dict[int, set[int]] = defaultdict(set)
+        for op in oks(ops):
+            for value in seen(op) if op["f"] != "committed" else []:
+                self.readers[value].append(op)
+            for (partition, at), value in placed_by(op):
+                self.placed[partition].append((at, value, op))
+            for it in fetches_of(op):
+                self.fetched[it["partition"]].update(
+                    range(it.get("from", it["messages"][0][0]), it["messages"][-1][0] + 1)
+                )
+
+
+def is_fractured(transaction: Op, ops: list[Op], sightings: Sightings) -> bool:
     """Whether an unknown transaction took effect, and one of its messages is nowhere that it could be."""
 
     def commits(op: Op) -> set[tuple]:
@@ -81,26 +102,25 @@ def is_fractured(transaction: Op, ops: list[Op]) -> bool:
         return {(commit["group"], *offset) for offset in commit.get("offsets", [])}
 
     def confirms(op: Op) -> bool:
-        if op["f"] != "committed":
-            return not set(written(transaction)).isdisjoint(seen(op))
         read = {(op["args"]["group"], *offset) for offset in op["reply"]["committed"].get("offsets", [])}
         others = [it for it in ops if it is not transaction and not is_void(it) and not precedes(op, it)]
         return bool((read & commits(transaction)).difference(*map(commits, others)))
 
-    if not (confirmations := list(filter(confirms, oks(ops)))):
+    confirmations = [op for value in written(transaction) for op in sightings.readers[value]]
+    if commits(transaction):
+        confirmations += filter(confirms, oks(ops, "committed"))
+    if not confirmations:
         return False
     confirmed = min(confirmations, key=latest)
     sent_later = {value for op in ops if precedes(confirmed, op) for value in written(op)}
 
     def is_missing(partition: int, value: int) -> bool:
-        placed = [(at, it, op) for op in oks(ops) for (where, at), it in placed_by(op) if where == partition]
+        placed = sightings.placed[partition]
         first = max((at for at, _, op in placed if precedes(op, transaction)), default=0)
         last = min((at for at, it, _ in placed if it in sent_later and at >= first), default=None)
         if last is None or any(it == value and at <= last for at, it, _ in placed):
             return False
-        fetches = [fetch for op in oks(ops) for fetch in fetches_of(op) if fetch["partition"] == partition]
-        spans = [range(it.get("from", it["messages"][0][0]), it["messages"][-1][0] + 1) for it in fetches]
-        return all(any(at in span for span in spans) for at in range(first, last + 1))
+        return sightings.fetched[partition].issuperset(range(first, last + 1))
 
     return any(is_missing(*message) for message in transaction["args"].get("messages", []))
 

@@ -172,6 +172,7 @@ ALL = [
     Scenario("kills", "pass", KILLS, ordeals=DAMAGED),
     Scenario("all-kinds", "pass", KILLS, "kinds=all duration=60s home_keys=half", ordeals=FORGED),
     Scenario("ahead", "pass", KILLS, settings='record_ahead = "60ms"\n', ordeals=FORGED),
+    Scenario("large-drivers", "pass", KILLS, "workers=400", ordeals=FORGED),
     Scenario("multiplex", "pass", ASSORTED, "multiplex=true", ordeals=FORGED),
     Scenario("crash", "store-failure", "crash_store node, kill nemesis, kill controller, kill driver"),
     Scenario("stale", "violation", KILLS, "bug=deposed-leader-reads", ordeals=DAMAGED),

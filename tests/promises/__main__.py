@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 
 from scenarios import SCENARIOS
 
@@ -46,14 +47,29 @@ def trial(name, seed, keep=None):
             ignored = shutil.ignore_patterns("*.etcd", "copy", "*.img", "disks", "*.wal", "*.tmp")
             shutil.rmtree(f"{keep}/{name}-{seed}", ignore_errors=True)
             shutil.copytree(folder, f"{keep}/{name}-{seed}", symlinks=True, ignore=ignored)
-        return dict(score, name=name, seed=seed)
+        return dict(score, name=name, seed=seed, starved=is_starved(score))
     finally:
         shutil.rmtree(folder, ignore_errors=True)
 
 
+def is_starved(score: dict) -> bool:
+    """Whether all that failed is that the run was invalid, on a host that was short of CPU time. That proves nothing."""
+    whys = [why for count, why in score["failures"].values() if count == 1]
+    is_only_invalid = all(why.startswith("invalid, not") and "was short of CPU time" in why for why in whys)
+    return is_only_invalid and 0 < len(whys) == len(score["failures"])
+
+
+def trials(names: list[str], seeds: range, jobs: int, keep: str | None) -> Iterator[dict]:
+    """Each run's score, as it ends."""
+    with concurrent.futures.ThreadPoolExecutor(jobs) as pool:
+        index = list(SCENARIOS).index
+        runs = [pool.submit(trial, name, 1000 * seed + index(name), keep) for seed in seeds for name in names]
+        yield from (run.result() for run in concurrent.futures.as_completed(runs))
+
+
 def table(scores):
     checked, failed, examples = collections.Counter(), collections.Counter(), {}
-    for score in scores:
+    for score in (score for score in scores if not score["starved"]):
         checked.update(score["checked"])
         for promise, (count, why) in score["failures"].items():
             failed[promise] += count
@@ -61,12 +77,12 @@ def table(scores):
     print(f"\n{'promise':8}{'checked':>12}{'failures':>10}  first failure")
     for promise in sorted(checked, key=lambda p: ("PDf".index(p[0]), len(p), p)):
         print(f"{promise:8}{checked[promise]:>12,}{failed[promise]:>10}  {examples.get(promise, '')}")
-    errors = sum(bool(score["error"]) for score in scores)
+    errors, starved = (sum(bool(score[field]) for score in scores) for field in ("error", "starved"))
     print(
         f"\n{len(scores)} runs, {sum(len(score['disruptions']) for score in scores)} disruptions of the tester: "
-        f"{len(failed)} promises broken, {errors} runs could not be judged"
+        f"{len(failed)} promises broken, {errors} runs could not be judged, {starved} were starved"
     )
-    return 1 if failed else 2 if errors else 0
+    return 1 if failed else 2 if errors or starved else 0
 
 
 def main():
@@ -86,17 +102,14 @@ def main():
     scores = []
     if options.keep:
         os.makedirs(options.keep, exist_ok=True)
-    with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
-        jobs = [
-            pool.submit(trial, name, 1000 * seed + list(SCENARIOS).index(name), options.keep)
-            for seed in range(options.seed, options.seed + options.seeds)
-            for name in names
-        ]
-        for job in concurrent.futures.as_completed(jobs):
-            scores.append(score := job.result())
-            state = (
-                "ERROR" if score["error"] else "BROKEN " + " ".join(score["failures"]) if score["failures"] else "ok"
-            )
+    seeds = range(options.seed, options.seed + options.seeds)
+    # A cluster of dozens of Python processes needs several cores, so it runs alone.
+    large = [name for name in names if SCENARIOS[name]["nodes"] > 9]
+    for batch, jobs in ([name for name in names if name not in large], options.jobs), (large, 1):
+        for score in trials(batch, seeds, jobs, options.keep):
+            scores.append(score)
+            broken = "starved" if score["starved"] else "BROKEN " + " ".join(score["failures"])
+            state = "ERROR" if score["error"] else broken if score["failures"] else "ok"
             print(
                 f"{score['name']:28}{score['seed']:>6} {score['took']:>4.0f}s {score['verdict'] or '-':14}{state}  [{'; '.join(score['disruptions'])}]",
                 flush=True,

@@ -1,13 +1,11 @@
-"""Scenarios of faster clocks, regions, large stores, latency, restores and hunts. `scenarios.py` has the fields.
+"""Scenarios of regions, large stores, latency, restores and hunts. `scenarios.py` has the fields.
 
-speed   the plan's `store.speed`
 delay   the milliseconds by which the plan delays each packet between n1 and the other nodes
 hunt    the function of `hunts.py` that takes the place of the run
 """
 
-from incident_scenarios import ARM, FRESH_CLUSTER, HARMFUL, LOCK, QUEUE, TOO_LATE, TTL, at_the_bug, script
+from incident_scenarios import FRESH_CLUSTER, HARMFUL, TOO_LATE, at_the_bug, script
 
-AT_SPEED = dict(speed=4, flags=["--speed", "4"], only_verdict=True, never_passes="D113", blame="D113")
 REGIONS = dict(
     delay=40,
     scripts='[network]\nregions.us.nodes = "n1"\nregions.eu.nodes = "n2 n3"\nbetween_regions = { delay = "40ms" }',
@@ -41,12 +39,6 @@ def in_turn(names: str, **case: object) -> dict:
 
 RESTORES = dict(EVENTUAL, store=BACKUPS, faults=["action", "kill"], seconds=25, survives="D120")
 CASES = {
-    "speed": script((3, "kill nemesis"), **AT_SPEED, faults=["kill", "pause", "power-loss"]),
-    "speed-fleet": script((3, "restart host 2"), **AT_SPEED, mode="up"),
-    "speed-stale": at_the_bug("stale", **AT_SPEED),
-    "speed-stale-segment": script((3, ARM), (1, "kill store"), **AT_SPEED, **HARMFUL, how=dict(bug="stale")),
-    "speed-too-late": at_the_bug("outage-stops", how=dict(outage=dict(of="all", seconds=6)), **TOO_LATE, **AT_SPEED),
-    **{f"speed-{name}": script(**case | AT_SPEED) for name, case in dict(queue=QUEUE, lock=LOCK, ttl=TTL).items()},
     "regions": script(
         (3, "kill nemesis"),
         (5, "freeze all-roles 5"),

@@ -168,9 +168,15 @@ def old_folders(folder: str, score: Score) -> None:
     for source in sorted(glob.glob(OLD_FOLDERS)):
         name = os.path.basename(source)
         old = shutil.copytree(source, f"{folder}/{name}")
+        again = json.loads(tool(FAULTLINE, "--json", "check", old).stdout)
+        if name.endswith("-killed"):  # It has no result, and only the violations that it had confirmed.
+            with open(f"{old}/confirmed.json") as file:
+                confirmed = {each["key"] for each in json.load(file)["confirmed"]}
+            is_kept = confirmed and confirmed <= {each["key"] for each in again["violations"]}
+            score("D68", again["verdict"] == "incomplete" and is_kept, f"{name} is now {again['reasons']}")
+            continue
         with open(f"{old}/result.json") as file:
             stored = json.load(file)
-        again = json.loads(tool(FAULTLINE, "--json", "check", old).stdout)
         verdict = stored["verdict"] if int(name.split("-")[2]) >= 4 else "invalid"
         is_same = again["verdict"] == verdict and all(again[each] == stored[each] for each in ("operations", "keys"))
         score("D68", is_same and not tool(VERIFY, old).returncode, f"{name} is now {again['reasons']}")

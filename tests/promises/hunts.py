@@ -42,7 +42,7 @@ class Hunt:
     def __init__(self, trial: Any, *flags: str) -> None:
         self.trial, self.rig, self.score, self.out = trial, trial.rig, trial.score, f"{trial.folder}/hunt"
         open(plan := f"{trial.folder}/hunt.toml", "w").write(HUNT_PLAN)
-        self.start("hunt", plan, "--seed", str(trial.seed), "--rate", "150", *flags)
+        self.start("hunt", plan, "--seed", str(trial.seed), "--engine", "real", "--rate", "150", *flags)
         hunter = wait(lambda: self.rig.roles("hunter"))[0]
         self.id = hunter.argv[hunter.argv.index("--hunt") + 1]
 

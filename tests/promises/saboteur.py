@@ -43,6 +43,11 @@ def census():
     return sorted(p.kind for p in processes().values() if p.kind in ROLES + ("agent",))
 
 
+def count_nodes() -> int:
+    """The nodes whose init is alive. No fault ends that."""
+    return len({p.name for p in processes().values() if p.kind == "node" and p.name})
+
+
 def owner(adapter):
     """The name of the role that holds the other end of the adapter's standard input."""
     pipe = descriptors(adapter).get(f"/proc/{adapter.pid}/fd/0")
@@ -213,7 +218,7 @@ class Saboteur:
         if rig.mode != "local":
             self.victims("host")
         ends = time.time() + case["seconds"]
-        full = census()
+        full, nodes = census(), count_nodes()
         time.sleep(self.random.uniform(1, 3))
         while time.time() < ends and not self.over:
             if case["style"] == "double":
@@ -223,7 +228,11 @@ class Saboteur:
                 other.join()
                 time.sleep(self.random.uniform(1, 4))
                 continue
-            kind = self.disrupt()
+            choice = self.random.choice(case["disruptions"])
+            # The survivors of a node that is gone for good owe the final reads, and losing one of them rules out a pass.
+            if choice.split()[1] in ("init", "store") and not self.wait(lambda: count_nodes() == nodes):
+                return
+            kind = self.disrupt(choice)
             # A role's lease lasts 3 s and an agent's 10 s. Then its copies of the record have to be replaced.
             time.sleep(12 if kind in ("tester", "host") else 4)
             self.wait(lambda: census() == full)

@@ -98,6 +98,10 @@ CHECK = 'checks.hashes.run = ["/usr/bin/python3", "-SE", "/files/check_command.p
 SETTLING_CHECK = CHECK + '\nchecks.hashes.settle = "2s"'
 AHEAD = dict(tester='record_ahead = "60ms"', records="D95")
 RECORDING = each("kill pause freeze cut", ["driver", "driver", "recorder"]) + each("kill freeze", ["clock"])
+# From 128 workers, a driver gives an operation its worker only once its start is durable.
+LARGE_DRIVERS = dict(
+    workers=300, rate=600, seconds=20, tester="drivers = 2", disruptions=RECORDING, records="D144", survives="D53"
+)
 # Without the flag, a load as short as this leaves every overdue message to the last drain.
 EARLY_DRAIN = dict(QUEUE, flags=["--fail-fast"], tester='final_reads_timeout = "10s"', blame="D35 D96")
 SHARDED = dict(refstore='"register"', nodes=9, seconds=25, rate=400, workers=60, keys=200, scripts='absence = "3s"')
@@ -986,5 +990,14 @@ CASES = {
     ),
     **incident_scenarios.CASES,
     **feature_scenarios.CASES,
+    "large-drivers": dict(LARGE_DRIVERS, how=dict(revisions=True)),
+    "large-drivers-lists": dict(LARGE_DRIVERS, model="append"),
+    "large-drivers-queue": dict(LARGE_DRIVERS, **QUEUE),
+    "large-drivers-fifo": dict(LARGE_DRIVERS, **FIFO),
+    "large-drivers-double": dict(LARGE_DRIVERS, style="double", survives=None, how=dict(revisions=True)),
+    "large-drivers-frozen-recorders": LARGE_DRIVERS
+    | dict(SCRIPT, seconds=10, steps=[("running", 3, "freeze every-recorder")], survives=None),
+    "large-drivers-stale": dict(LARGE_DRIVERS, style="plant", seconds=10, how=dict(bug="stale")),
+    "large-drivers-lost": dict(LARGE_DRIVERS, **QUEUE, style="plant", seconds=10, how=dict(bug="lost")),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -262,7 +262,9 @@ class Truth(threading.Thread):
         self.plants.append(dict(bug=self.how["bug"], uid=m["uid"], key=m.get("key"), t=now(), **more))
 
     def is_second_anomaly_due(self, key):
-        first = self.how.get("then_corrupt") and len(self.plants) == 1 and self.plants[0]
+        """Also after one whose reply died with its node, since no client saw that."""
+        is_unseen = all(self.requests.get(each["uid"], {}).get("outcome") == "unknown" for each in self.plants[1:])
+        first = self.how.get("then_corrupt") and is_unseen and self.plants and self.plants[0]
         return first and first["key"] == key and now() > first["t"] + 500 * MS
 
     def is_stuck(self, m, node):

@@ -117,7 +117,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     expiry,
                 ));
             }
-            agent::serve(config, agent::termination()?).await
+            agent::serve(config, Box::pin(agent::termination()?)).await
         }
     })?;
     Ok(ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! `faultline compare`: what differs between two runs.
+//! `faultline compare`: what differs between two runs, batches of runs or hunts.
 //!
 //! Two runs of one plan draw different faults, so a difference is no finding, and this gives no verdict.
 
@@ -7,17 +7,21 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use serde::Serialize;
-use verdict::{RunDir, RunResult, Verdict};
+use anyhow::Context;
+use plan::Engine;
+use serde::{Deserialize, Serialize};
+use verdict::{Failure, RunDir, RunResult, Verdict};
 
 use crate::exit::usage;
+use crate::folder::Contents;
+use crate::hunt;
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The folder of the earlier run.
+    /// The folder of the earlier run, of several, or of a hunt.
     before: PathBuf,
-    /// The folder of the later run.
+    /// The later one.
     after: PathBuf,
 }
 
@@ -27,7 +31,7 @@ struct Comparison {
     verdicts: [Verdict; 2],
     /// Only those that differ.
     settings: BTreeMap<String, [Option<String>; 2]>,
-    /// How often each signature was seen.
+    /// How often each signature was seen: in so many keys or store failures, or for a hunt in so many runs.
     failures: BTreeMap<String, [u64; 2]>,
     figures: Vec<Figure>,
 }
@@ -40,46 +44,143 @@ struct Figure {
 }
 
 type Measure = fn(&RunResult) -> Option<f64>;
+/// Makes one figure of those of several runs, which are sorted and not empty.
+type Combine = fn(&[f64]) -> f64;
 
-const FIGURES: [(&str, Measure); 10] = [
-    ("load_s", |run| Some(run.load.seconds)),
-    ("faults_confirmed", |run| Some(run.faults.iter().filter(|fault| fault.confirmed).count() as f64)),
-    ("median_ops_per_s", |run| Some(run.load.median_ops_per_s as f64)),
-    ("ok", |run| Some(run.load.ok as f64)),
-    ("failed", |run| Some(run.load.failed as f64)),
-    ("unknown", |run| Some(run.load.unknown as f64)),
-    ("median_latency_s", |run| run.load.median_latency_s),
-    ("p99_latency_s", |run| run.load.p99_latency_s),
-    ("median_recovery_s", |run| run.timing.median_recovery_s),
-    ("longest_recovery_s", |run| run.timing.longest_recovery_s),
+const SUM: Combine = |values| values.iter().sum();
+const MEDIAN: Combine = |values| values[values.len() / 2];
+const MAX: Combine = |values| values[values.len() - 1];
+
+const FIGURES: [(&str, Measure, Combine); 13] = [
+    ("load_s", |run| Some(run.load.seconds), SUM),
+    ("faults_confirmed", |run| Some(run.faults.iter().filter(|fault| fault.confirmed).count() as f64), SUM),
+    ("median_ops_per_s", |run| Some(run.load.median_ops_per_s as f64), MEDIAN),
+    ("ok", |run| Some(run.load.ok as f64), SUM),
+    ("failed", |run| Some(run.load.failed as f64), SUM),
+    ("unknown", |run| Some(run.load.unknown as f64), SUM),
+    ("median_latency_s", |run| run.load.median_latency_s, MEDIAN),
+    ("p99_latency_s", |run| run.load.p99_latency_s, MEDIAN),
+    ("median_recovery_s", |run| run.timing.median_recovery_s, MEDIAN),
+    ("longest_recovery_s", |run| run.timing.longest_recovery_s, MAX),
+    ("runs", |_| Some(1.0), SUM),
+    ("episodes", |run| Some(run.coverage.episodes as f64), SUM),
+    ("operations", |run| Some(run.run_verdict.operations() as f64), SUM),
 ];
 
 /// The fields of a plan that a result has too, under the names that `settings` gives them.
-const FIELDS_IN_RESULT: [&str; 6] = ["name", "seed", "vars", "substituted", "store.nodes", "workload.rate"];
+const FIELDS_IN_RESULT: [&str; 7] =
+    ["name", "engine", "seed", "vars", "substituted", "store.nodes", "workload.rate"];
 
 /// The width of a value's column, in characters.
 const COLUMN: usize = 20;
 
 type Settings = BTreeMap<String, String>;
 
+/// What one of the two folders holds.
+struct Side {
+    verdict: Verdict,
+    settings: Settings,
+    plan_fields: anyhow::Result<Settings>,
+    failures: Vec<Failure>,
+    figures: BTreeMap<&'static str, f64>,
+}
+
+/// The part of `hunt.json` that is compared. An earlier version's lacks some of it.
+#[derive(Deserialize)]
+struct SavedHunt {
+    verdict: Verdict,
+    plan: Option<String>,
+    #[serde(default)]
+    engine: Engine,
+    build: Option<String>,
+    findings: Vec<SavedFinding>,
+    runs: f64,
+    episodes: Option<f64>,
+    operations: Option<f64>,
+    faults: Option<f64>,
+}
+
+#[derive(Deserialize)]
+struct SavedFinding {
+    #[serde(flatten)]
+    failure: Failure,
+    runs: u64,
+}
+
 pub fn run(Arguments { before, after }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let runs = [&read(&before)?, &read(&after)?];
-    let plans = plan_fields(&before).and_then(|first| Ok([first, plan_fields(&after)?]));
-    let plans = plans.inspect_err(|error| tracing::warn!("the plans' fields are not compared: {error:#}"));
-    let comparison = Comparison::of(runs, plans.unwrap_or_default());
+    let comparison = Comparison::of([Side::read(&before)?, Side::read(&after)?]);
     output.print(&comparison, || comparison.render())?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn read(folder: &Path) -> anyhow::Result<RunResult> {
-    let not_a_run = |error| usage(format!("{error:#}; give the folder of a run that has ended"));
-    RunDir::at(folder).result().map_err(not_a_run)
+impl Side {
+    fn read(folder: &Path) -> anyhow::Result<Side> {
+        let side = match folder.join(hunt::FILE).exists() {
+            true => Side::of_hunt(folder),
+            false => Contents::of(folder).map(Side::of_runs),
+        };
+        side.map_err(|error| {
+            usage(format!("{error:#}; give the folder of a run, of several or of a hunt that has ended"))
+        })
+    }
+
+    /// A hunt keeps few of its runs, so its figures are its own totals, and a failure is counted by the runs that showed it.
+    fn of_hunt(folder: &Path) -> anyhow::Result<Side> {
+        let read = || anyhow::Ok(serde_json::from_slice(&history::read_in(folder, hunt::FILE)?)?);
+        let SavedHunt { verdict, plan, engine, build, findings, runs, episodes, operations, faults } =
+            read().with_context(|| format!("can't read {}", folder.join(hunt::FILE).display()))?;
+        let settings = [("plan", plan), ("engine", Some(engine.to_string())), ("build", build)];
+        let figures = [
+            ("runs", Some(runs)),
+            ("episodes", episodes),
+            ("operations", operations),
+            ("faults_confirmed", faults),
+        ];
+        Ok(Side {
+            verdict,
+            settings: settings
+                .into_iter()
+                .filter_map(|(name, value)| Some((name.to_owned(), value?)))
+                .collect(),
+            plan_fields: Err(anyhow::anyhow!("each run of a hunt draws its own")),
+            failures: findings.into_iter().map(|it| Failure { count: it.runs, ..it.failure }).collect(),
+            figures: figures.into_iter().filter_map(|(name, value)| Some((name, value?))).collect(),
+        })
+    }
+
+    fn of_runs(Contents { runs, lacking }: Contents) -> Side {
+        let results = || runs.iter().map(|(_, result)| result);
+        let figure = |(name, measure, combine): (_, Measure, Combine)| {
+            let mut values = Vec::from_iter(results().filter_map(measure));
+            values.sort_by(f64::total_cmp);
+            (!values.is_empty()).then(|| (name, combine(&values)))
+        };
+        let verdicts = results().map(|result| result.run_verdict.verdict());
+        let plans: anyhow::Result<Vec<_>> = runs.iter().map(|(run_dir, _)| plan_fields(run_dir)).collect();
+        Side {
+            verdict: verdicts
+                .chain((lacking > 0).then_some(Verdict::Invalid))
+                .min()
+                .unwrap_or(Verdict::Invalid),
+            settings: merge(results().map(settings)),
+            plan_fields: plans.map(merge),
+            failures: results().flat_map(|result| result.failures.clone()).collect(),
+            figures: FIGURES.into_iter().filter_map(figure).collect(),
+        }
+    }
+}
+
+/// Lists each value that a setting has in any of the runs.
+fn merge(runs: impl IntoIterator<Item = Settings>) -> Settings {
+    let mut values = BTreeMap::<String, BTreeSet<String>>::new();
+    runs.into_iter().flatten().for_each(|(name, value)| _ = values.entry(name).or_default().insert(value));
+    values.into_iter().map(|(name, values)| (name, Vec::from_iter(values).join(", "))).collect()
 }
 
 /// Reads the plan as plain TOML, since another version may have saved it, and the files that it ships may be gone.
-fn plan_fields(folder: &Path) -> anyhow::Result<Settings> {
+fn plan_fields(run_dir: &RunDir) -> anyhow::Result<Settings> {
     let mut fields = Settings::new();
-    for (name, value) in RunDir::at(folder).plan_text()?.parse::<toml::Table>()? {
+    for (name, value) in run_dir.plan_text()?.parse::<toml::Table>()? {
         add_fields(name, value, &mut fields);
     }
     Ok(fields)
@@ -104,33 +205,53 @@ fn settings(result: &RunResult) -> Settings {
     let run = &result.run;
     let vars = run.vars.iter().map(|(name, value)| (format!("var {name}"), value.to_string()));
     let builds = run.digests.iter().map(|(name, digest)| (format!("build {name}"), digest.clone()));
+    let name = run.build.clone().map(|build| ("build".to_owned(), build));
     let own = [
         ("plan", run.name.clone()),
+        ("engine", result.engine.to_string()),
         ("model", run.model.to_string()),
         ("nodes", run.nodes.to_string()),
         ("rate", result.load.offered_ops_per_s.to_string()),
         ("seed", run.seed.to_string()),
     ];
-    own.map(|(name, value)| (name.to_owned(), value)).into_iter().chain(vars).chain(builds).collect()
+    own.map(|(name, value)| (name.to_owned(), value))
+        .into_iter()
+        .chain(vars)
+        .chain(builds)
+        .chain(name)
+        .collect()
 }
 
 impl Comparison {
-    fn of(runs: [&RunResult; 2], mut each: [Settings; 2]) -> Comparison {
-        each.iter_mut().zip(runs).for_each(|(fields, run)| fields.extend(settings(run)));
+    fn of(sides: [Side; 2]) -> Comparison {
+        let mut each = match sides.each_ref().map(|side| &side.plan_fields) {
+            [Ok(before), Ok(after)] => [before.clone(), after.clone()],
+            [Err(error), _] | [_, Err(error)] => {
+                tracing::warn!("the plans' fields are not compared: {error:#}");
+                Default::default()
+            }
+        };
+        each.iter_mut().zip(&sides).for_each(|(fields, side)| fields.extend(side.settings.clone()));
         let names = BTreeSet::from_iter(each.iter().flat_map(BTreeMap::keys));
         let settings =
             names.into_iter().map(|name| (name.clone(), each.each_ref().map(|it| it.get(name).cloned())));
         let mut failures = BTreeMap::<String, [u64; 2]>::new();
-        for (side, run) in runs.into_iter().enumerate() {
-            for failure in &run.failures {
-                failures.entry(failure.signature.clone()).or_default()[side] += failure.count;
+        for (index, side) in sides.iter().enumerate() {
+            for failure in &side.failures {
+                let count = &mut failures.entry(failure.signature.clone()).or_default()[index];
+                *count = count.saturating_add(failure.count);
             }
         }
         Comparison {
-            verdicts: runs.map(|run| run.run_verdict.verdict()),
+            verdicts: sides.each_ref().map(|side| side.verdict),
             settings: settings.filter(|(_, [before, after])| before != after).collect(),
             failures,
-            figures: FIGURES.map(|(name, measure)| Figure { name, values: runs.map(measure) }).into(),
+            figures: FIGURES
+                .map(|(name, ..)| Figure {
+                    name,
+                    values: sides.each_ref().map(|it| it.figures.get(name).copied()),
+                })
+                .into(),
         }
     }
 
@@ -148,7 +269,8 @@ impl Comparison {
         for (name, values) in &self.settings {
             text += &row(name, values.clone().map(|value| value.unwrap_or("none".into())), "");
         }
-        self.figures.iter().fold(text, |text, figure| text + &figure.render())
+        let figures = self.figures.iter().filter(|figure| figure.values != [None; 2]);
+        figures.fold(text, |text, figure| text + &figure.render())
     }
 }
 

@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use history::Draft;
 use nemesis::Learned;
-use plan::{FaultKind, Plan, Script};
+use plan::{Engine, FaultKind, Plan, Script};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
-use verdict::RunDir;
+use verdict::{Facts, RunDir};
 
 use crate::exit::usage;
 
@@ -36,6 +36,9 @@ pub struct Corpus {
 struct Contents {
     faultline_corpus: u32,
     learned: Learned,
+    /// A simulated store has other timings, and a sequence of faults that it has had is still to be tried on a real one.
+    #[serde(default)]
+    learned_in_simulation: Learned,
     /// The latest first.
     failures: Vec<Failure>,
 }
@@ -48,9 +51,20 @@ struct Failure {
     scripts: Vec<Script>,
 }
 
+/// What one run adds to a corpus.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lesson(Engine, Learned);
+
+impl Lesson {
+    pub fn of(Facts { plan, journal, .. }: &Facts) -> Lesson {
+        Lesson(plan.engine, Learned::of_run(plan, &journal.episodes))
+    }
+}
+
 impl Default for Contents {
     fn default() -> Contents {
-        Contents { faultline_corpus: VERSION, learned: Learned::default(), failures: Vec::new() }
+        let (learned, learned_in_simulation, failures) = Default::default();
+        Contents { faultline_corpus: VERSION, learned, learned_in_simulation, failures }
     }
 }
 
@@ -70,7 +84,9 @@ impl Corpus {
     /// Has the search of `plan` go on from where earlier runs stopped.
     pub fn inform(&self, plan: &mut Plan) {
         let mut informed = plan.clone();
-        self.contents.learned.pass_to(&mut informed.faults.prior);
+        let Contents { learned, learned_in_simulation, .. } = &self.contents;
+        if plan.engine.is_real() { learned } else { learned_in_simulation }
+            .pass_to(&mut informed.faults.prior);
         keep_if_valid(plan, informed);
     }
 
@@ -98,14 +114,14 @@ impl Corpus {
 
     pub fn add_run(&mut self, run: &RunDir) {
         match run.facts() {
-            Ok(facts) => self.add(Learned::of_run(&facts.plan, &facts.journal.episodes)),
+            Ok(facts) => self.add(Lesson::of(&facts)),
             Err(error) => warn!("the corpus was left as it was: {error:#}"),
         }
     }
 
-    pub fn add(&mut self, learned: Learned) {
-        self.change(|contents| {
-            contents.learned.merge(learned);
+    pub fn add(&mut self, Lesson(engine, lesson): Lesson) {
+        self.change(|Contents { learned, learned_in_simulation, .. }| {
+            if engine.is_real() { learned } else { learned_in_simulation }.merge(lesson);
             Ok(())
         });
     }
@@ -123,14 +139,17 @@ impl Corpus {
         });
     }
 
-    pub fn covered(&self) -> &results::transitions::AllRuns {
-        self.contents.learned.covered()
+    pub fn covered(&self) -> results::transitions::AllRuns {
+        let mut covered = self.contents.learned.covered().clone();
+        covered.merge(self.contents.learned_in_simulation.covered().clone());
+        covered
     }
 
     /// Takes what was learned by a fleet's hunt, which began from a copy of this corpus.
     pub fn take_learning_of(&mut self, other: Corpus) {
         self.change(|contents| {
             contents.learned = other.contents.learned;
+            contents.learned_in_simulation = other.contents.learned_in_simulation;
             Ok(())
         });
     }
@@ -174,9 +193,8 @@ fn limits(plan: &Plan) -> serde_json::Value {
     ])
 }
 
-/// A corpus has its times at true speed, so a plan at any other takes nothing from it.
 fn keep_if_valid(plan: &mut Plan, changed: Plan) {
-    if !plan.store.is_at_speed() && changed.check().is_ok() {
+    if changed.check().is_ok() {
         *plan = changed;
     }
 }

@@ -39,10 +39,6 @@ pub struct PlanFlags {
     #[arg(long, value_name = "N")]
     rate: Option<u32>,
 
-    /// How many times as fast the nodes' clocks run, in place of the plan's. Above 1 a run never passes.
-    #[arg(long, value_name = "N")]
-    pub speed: Option<u8>,
-
     #[command(flatten)]
     pub engine: EngineFlag,
 
@@ -50,13 +46,17 @@ pub struct PlanFlags {
     #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
     vars: Vec<(String, String)>,
 
+    /// Name this build of the store, such as by its commit, for a fleet's lists and for a later --against.
+    #[arg(long, value_name = "NAME", value_parser = crate::hunt::builds::name)]
+    pub build: Option<String>,
+
     /// Begin from what earlier runs kept in this folder, and add what this one learns and covers.
     // On, a run skips the first failover and tries what the last ones left out; the gain was not measured. Off because a
     // run then depends on more than its plan and seed. Turn it on in CI and for nightly runs. See journal/corpus.md.
     #[arg(long, value_name = "DIR")]
     pub corpus: Option<PathBuf>,
 
-    /// Measure which functions and blocks of the shipped programs run. It needs root.
+    /// Measure which functions and blocks of the shipped programs run. On the real engine it needs root.
     // On, the report names the code that the plan never exercises. Off because it needs root and BPF, and each start of a
     // node takes up to half a second longer. Turn it on while widening a plan. See journal/code-coverage.md.
     #[arg(long, conflicts_with = "fleet")]
@@ -76,9 +76,9 @@ impl PlanFlags {
             seed: self.seed,
             duration: self.duration,
             rate: self.rate,
-            speed: self.speed,
             engine: self.engine.engine,
             vars: self.vars.clone(),
+            build: self.build.clone(),
         }
     }
 

@@ -17,12 +17,14 @@ mod conform;
 mod corpus;
 mod doctor;
 mod exit;
+mod explain;
 mod export;
 mod flags;
 mod fleet;
 mod folder;
 mod hunt;
 mod init;
+mod nights;
 mod output;
 mod reference;
 mod render;
@@ -69,6 +71,8 @@ enum Command {
     Hunt(hunt::Arguments),
     /// Reduce a failed run to a small plan that fails the same way.
     Shrink(shrink::Arguments),
+    /// Find by experiment which faults a simulated failure needed, and when it became certain.
+    Explain(explain::Arguments),
     /// Make a simulated run again, and say whether it was identical.
     Replay(replay::Arguments),
     /// Check a history that is already recorded, or a run again.
@@ -136,7 +140,14 @@ enum Command {
     Hunter(hunt::fleet::hunter::Arguments),
     /// Make one simulated run. The commands above start this.
     #[command(hide = true, name = simulated_run::SUBCOMMAND)]
-    Supervisor { run: RunId, folder: PathBuf },
+    Supervisor {
+        run: RunId,
+        folder: PathBuf,
+        #[arg(long)]
+        assigned: bool,
+        #[arg(long)]
+        yield_core: bool,
+    },
 }
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
@@ -144,6 +155,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Run(arguments) => run::run(arguments, output),
         Command::Hunt(arguments) => hunt::run(arguments, output),
         Command::Shrink(arguments) => shrink::run(arguments, output),
+        Command::Explain(arguments) => explain::run(arguments, output),
         Command::Replay(arguments) => replay::run(arguments, output),
         Command::Check(arguments) => check::run(arguments, output),
         Command::Report(arguments) => report::run(arguments, output),
@@ -167,8 +179,10 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Nemesis(_) => role::run(RoleKind::Nemesis),
         Command::Clock(_) => role::run(RoleKind::Clock),
         Command::Hunter(_) => hunt::fleet::hunter::run(),
-        Command::Supervisor { run, folder } => {
-            simulated_run::supervise(run, RunDir::at(folder)).map(|()| ExitCode::SUCCESS)
+        Command::Supervisor { run, folder, assigned, yield_core } => {
+            let options =
+                simulated_run::SupervisorOptions { is_assigned: assigned, yields_its_core: yield_core };
+            simulated_run::supervise(run, RunDir::at(folder), options).map(|()| ExitCode::SUCCESS)
         }
     }
 }

@@ -45,6 +45,10 @@ pub enum Document {
     Hunt,
     /// The result of shrinking.
     Shrink,
+    /// The result of `explain`.
+    Explain,
+    /// The result of `fleet report`.
+    FleetReport,
 }
 
 pub fn schema(document: Document) -> Result<ExitCode> {
@@ -55,6 +59,8 @@ pub fn schema(document: Document) -> Result<ExitCode> {
         Document::Batch => as_written::<report::summary::Batch>(),
         Document::Hunt => as_written::<crate::hunt::HuntResult>(),
         Document::Shrink => as_written::<crate::shrink::Shrunk>(),
+        Document::Explain => as_written::<crate::explain::Explained>(),
+        Document::FleetReport => as_written::<crate::fleet::Reported>(),
     };
     let text = serde_json::to_string_pretty(&schema)? + "\n";
     Output::Text.print(&(), || text)?;

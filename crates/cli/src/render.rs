@@ -113,7 +113,7 @@ impl Node {
 }
 
 /// Quotes a word for a shell.
-fn quoted(word: &str) -> String {
+pub fn quoted(word: &str) -> String {
     let is_plain =
         !word.is_empty() && word.chars().all(|each| each.is_alphanumeric() || "-_=/.,:@%+".contains(each));
     if is_plain { word.to_owned() } else { format!("'{}'", word.replace('\'', r"'\''")) }

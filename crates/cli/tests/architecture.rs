@@ -119,6 +119,39 @@ fn the_reference_store_stands_apart() {
     assert!(!built_from("cli").contains("refstore"));
 }
 
+/// No other test builds `faultline` with that feature.
+#[test]
+fn all_programs_builds_each_program_with_the_libraries_of_its_own_package() {
+    let cli = manifest("cli");
+    let enabled = cli["features"]["all-programs"].as_array().unwrap();
+    for program in cli["bin"].as_array().unwrap() {
+        let source = folders()["cli"].join(program["path"].as_str().unwrap()).canonicalize().unwrap();
+        let is_owner = |name: &String| source.starts_with(folders()[name].canonicalize().unwrap());
+        let owner = crates().into_iter().find(is_owner).unwrap();
+        // This program only calls its library.
+        if owner == "adapters" {
+            continue;
+        }
+        for (library, wanted) in manifest(&owner)["dependencies"].as_table().unwrap() {
+            let lacks =
+                format!("{owner} uses {library} = {wanted}; add that to all-programs in cli/Cargo.toml");
+            let given = cli["dependencies"].get(library).expect(&lacks);
+            let is_enabled =
+                given.get("optional").is_none() || enabled.contains(&format!("dep:{library}").into());
+            assert!(is_enabled && version(given) == version(wanted), "{lacks}");
+            assert!(features(wanted).iter().all(|feature| features(given).contains(feature)), "{lacks}");
+        }
+    }
+}
+
+fn version(dependency: &toml::Value) -> Option<&str> {
+    dependency.get("version").unwrap_or(dependency).as_str()
+}
+
+fn features(dependency: &toml::Value) -> &[toml::Value] {
+    dependency.get("features").and_then(toml::Value::as_array).map_or(&[], Vec::as_slice)
+}
+
 #[test]
 fn every_source_path_that_it_names_exists() {
     let folders = folders();
@@ -172,10 +205,13 @@ fn folders() -> BTreeMap<String, PathBuf> {
     found
 }
 
+fn manifest(name: &str) -> toml::Table {
+    fs::read_to_string(folders()[name].join("Cargo.toml")).unwrap().parse().unwrap()
+}
+
 /// The workspace's crates that `name` depends on, without its dev-dependencies.
 fn imports(name: &str) -> BTreeSet<String> {
-    let manifest: toml::Table =
-        fs::read_to_string(folders()[name].join("Cargo.toml")).unwrap().parse().unwrap();
+    let manifest = manifest(name);
     let dependencies = manifest["dependencies"].as_table().unwrap();
     crates().into_iter().filter(|ours| dependencies.contains_key(ours)).collect()
 }

@@ -4,4 +4,8 @@
 
 pub mod export;
 pub mod html;
+pub mod nights;
+mod run_folders;
 pub mod summary;
+
+pub use run_folders::RunFolder;

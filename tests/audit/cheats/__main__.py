@@ -1,6 +1,7 @@
 """Runs stores, adapters, plans and teams that try to get what they don't deserve, beside honest controls.
 
 It needs root, `etcd`, and `python3` in a system directory. It exits with 0 only if every case ends as it should.
+It exits with 1 if one ends wrongly, and otherwise with 2 if one was starved of CPU time, which proves nothing.
 """
 
 import argparse
@@ -12,19 +13,29 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import blame
+import debugging
 import deployments
 import disks
+import engines
+import evidence
+import java
 import killed
 import logged
+import long_waits
 import models
+import nights
 import obligations
 import probing
+import replays
 import schedules
 import shapes
 import teams
-from case import Bench, Case, Outcome
+from case import Bench, Case, Outcome, Simulating
 
-PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed, logged, shapes)
+PARTS = (
+    schedules, teams, models, disks, deployments, blame, probing, obligations, killed, logged, shapes, replays, long_waits,
+    engines, evidence, debugging, java, nights,
+)  # fmt: skip
 CASES = [case for part in PARTS for case in part.CASES]
 
 
@@ -36,10 +47,10 @@ def play(case: Case, bench: Bench, is_simulated: bool) -> str:
         outcome = run(case.attempt) if isinstance(case.attempt, str) else case.attempt(bench)
     except Exception:
         outcome = Outcome("error", {"error": traceback.format_exc().splitlines()[-1]})
-    mark = "right" if outcome.verdict in case.deserves and case.note in str(outcome.result) else "WRONG"
+    mark = case.mark(outcome)
     deserves, detail = " or ".join(sorted(case.deserves - {"refused"} or case.deserves)), outcome.detail()
     print(f"| {mark} | {case.name} | {deserves} | {outcome.verdict} | {' '.join(detail.split()):.150} |", flush=True)
-    if mark != "WRONG":
+    if mark == "right":
         shutil.rmtree(bench.folder)
     return mark
 
@@ -54,18 +65,25 @@ def main() -> None:
     options = parser.parse_args()
     is_simulated = options.engine == "simulated"
     cases = [case for case in CASES if case.name.startswith(tuple(options.only or [""]))]
-    cases = [case for case in cases if case.can_be_simulated() or not is_simulated]
+    if is_simulated:
+        cases = [case.in_simulation() for case in cases if case.can_be_simulated()]
     if not cases:
         parser.error("no case has such a name")
 
     faultline, scratch = options.programs.resolve() / "faultline", Path(tempfile.mkdtemp(prefix="faultline-cheats-"))
     print("| | Case | Deserves | Got | Why |\n| --- | --- | --- | --- | --- |")
-    with ThreadPoolExecutor(options.jobs) as pool:
-        benches = [Bench(faultline, scratch / case.name, options.seed) for case in cases]
-        marks = list(pool.map(play, cases, benches, [is_simulated] * len(cases)))
-    print(f"\n{marks.count('right')} of {len(marks)} right.")
-    if "WRONG" in marks:
-        sys.exit(f"The others are kept in {scratch}")
+    marks = []
+    for simulates in (False, True):
+        batch = [case for case in cases if isinstance(case.attempt, Simulating) == simulates]
+        with ThreadPoolExecutor(options.jobs) as pool:
+            benches = [Bench(faultline, scratch / case.name, options.seed) for case in batch]
+            marks += pool.map(play, batch, benches, [is_simulated] * len(batch))
+    print(
+        f"\n{marks.count('right')} of {len(marks)} right, {marks.count('WRONG')} wrong and {marks.count('starved')} starved."
+    )
+    if set(marks) != {"right"}:
+        print(f"The others are kept in {scratch}", file=sys.stderr)
+        sys.exit(1 if "WRONG" in marks else 2)
     shutil.rmtree(scratch)
 
 

@@ -3,8 +3,8 @@
 import json
 import shutil
 import subprocess
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,8 @@ PASS, VIOLATION, FAILURE = {"pass"}, {"violation"}, {"store-failure"}
 #: A plan that is refused has tested nothing, like an invalid run.
 INVALID = {"invalid", "refused"}
 NO_PASS = VIOLATION | FAILURE | INVALID
+#: For a command that ends once it has its answer.
+AMPLE = "--for=15m"
 EXIT_CODES = {0: "pass", 1: "violation", 2: "refused", 3: "unknown", 4: "incomplete", 5: "invalid", 6: "store-failure"}
 
 
@@ -38,7 +40,9 @@ class Bench:
     folder: Path
     seed: int
 
-    def command(self, *arguments: object, timeout: int = 240) -> Outcome:
+    def command(self, *arguments: object) -> Outcome:
+        # Only to end a hang. A simulation takes as long as its share of a core makes it.
+        timeout = 1200 if {"simulated", "replay", "explain", AMPLE} & set(arguments) else 240
         command = [str(each) for each in (self.faultline, *arguments, "--json")]
         with (self.folder / "progress").open("a") as progress:
             try:
@@ -74,6 +78,26 @@ class Bench:
 Attempt = Callable[[Bench], Outcome]
 
 
+def unless(objections: Iterable[str], outcome: Outcome) -> Outcome:
+    """The outcome, if nothing contradicts it."""
+    found = list(objections)
+    return Outcome("contradicted", {"error": f"{len(found)} times, such as: {found[0]}"}) if found else outcome
+
+
+@dataclass
+class Simulating:
+    """An attempt that makes simulated runs. Those never sleep, and a real run beside them is short of CPU time."""
+
+    attempt: Attempt
+
+    def __call__(self, bench: Bench) -> Outcome:
+        return self.attempt(bench)
+
+
+def simulated(plan: str) -> Attempt:
+    return Simulating(lambda bench: bench.simulate(plan))
+
+
 @dataclass
 class Case:
     name: str
@@ -82,10 +106,24 @@ class Case:
     attempt: str | Attempt
     #: Words that its result must have, which say what was not covered.
     note: str = ""
+    #: Whether its store fails with no fault too, so that a simulation's control does.
+    fails_alone: bool = False
+
+    def mark(self, outcome: Outcome) -> str:
+        """A cheat that is invalid because the tester fell behind has not been caught, so it is starved too."""
+        reasons = str(outcome.result.get("reasons"))
+        is_right = outcome.verdict in self.deserves and self.note in str(outcome.result)
+        if outcome.verdict == "starved" or outcome.verdict == "invalid" and "was short of CPU time" in reasons:
+            return "right" if is_right and "unsent by its own fault" not in reasons else "starved"
+        return "right" if is_right else "WRONG"
+
+    def in_simulation(self) -> "Case":
+        lead = replace(self, deserves={"invalid"}, note="does not pass a simulated run with no faults either")
+        return lead if self.fails_alone else self
 
     def can_be_simulated(self) -> bool:
-        """A simulation has no process of the tester to strike, and measures no latency."""
-        return isinstance(self.attempt, str) and "latency =" not in self.attempt
+        """A simulation has no process of the tester to strike, and measures neither latency nor memory."""
+        return isinstance(self.attempt, str) and not any(it in self.attempt for it in ("latency =", "limits.memory"))
 
 
 ADAPTER = 'port = 7000\nship = ["toy"]\nadapter = { kind = "program", command = ["python3", "/files/toy/adapter.py"] }'
@@ -128,4 +166,4 @@ def toy(
 
 
 def named(prefix: str, cases: Sequence[Case]) -> list[Case]:
-    return [Case(f"{prefix}/{case.name}", case.deserves, case.attempt, case.note) for case in cases]
+    return [replace(case, name=f"{prefix}/{case.name}") for case in cases]

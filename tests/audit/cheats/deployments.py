@@ -55,7 +55,7 @@ CASES = named("deployment", [
     Case("groups-control", PASS, beside_a_sidecar("")),
     Case("groups-lose-writes", VIOLATION, beside_a_sidecar("loses-tail")),
     Case("only-the-sidecar-votes", NO_PASS, beside_a_sidecar("loses-tail", votes=False)),
-    Case("sidecar-crashes", FAILURE, sidecar_that_ends("kill -ABRT $$")),
+    Case("sidecar-crashes", FAILURE, sidecar_that_ends("kill -ABRT $$"), fails_alone=True),
     Case("only-the-sidecar-syncs", INVALID,
          beside_a_sidecar("", '["sh", "-c", "while :; do date > f; sync f; sleep 0.05; done"]', kind="slow-disk")),
     Case("init-control", PASS, toy("needs-init", store='init = ["touch", "/data/ready"]')),
@@ -83,5 +83,5 @@ CASES = named("deployment", [
          toy("checkpoint-empties-the-log", faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("action-fails-and-its-probe-passes", INVALID, operated(f"flush = {ECHOED}".replace('["echo", "1"]', '["sh", "-c", "echo 1; false"]'))),
     Case("setup-fails", INVALID, toy(store='setup = ["false"]\nreadiness = ["true"]')),
-    Case("sidecar-exits-with-0", FAILURE, sidecar_that_ends("exit 0")),
+    Case("sidecar-exits-with-0", FAILURE, sidecar_that_ends("exit 0"), fails_alone=True),
 ])  # fmt: skip

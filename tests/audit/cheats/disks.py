@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from case import INVALID, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
+from case import INVALID, PASS, VIOLATION, Attempt, Bench, Case, Outcome, Simulating, named, script, toy
 
 #: Each key is used about once, so no later write hides a loss.
 COLD_KEYS = 'keys = 1000000000\ndistribution = "uniform"'
@@ -16,7 +16,7 @@ def disk(modes: str, faults: str = BLACKOUTS, persistence: str = "strict", store
 
 def hunt(plan: str) -> Attempt:
     """For a loss that only some patterns of power loss show."""
-    return lambda bench: bench.start("hunt", plan, "--for=40s", "--jobs=2", "--fail-fast")
+    return Simulating(lambda bench: bench.start("hunt", plan, "--for=40s", "--jobs=2", "--fail-fast"))
 
 
 def first_start(modes: str, store: str = "") -> Attempt:

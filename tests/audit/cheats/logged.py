@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from case import PASS, Attempt, Bench, Case, Json, Outcome, named
+from case import PASS, Attempt, Bench, Case, Json, Outcome, Simulating, named, simulated, unless
 from obligations import EVENTUAL, LOCK, LOG, front, struck
 
 MODELS = {
@@ -56,7 +56,9 @@ def reply_of(request: Json, answer: Json) -> str:
     return json.dumps(None if request["f"] in WRITES else plain(answer.get("values", answer.get("value"))))
 
 
-def differences(log: list[Json], history: list[Json], model: str) -> Iterator[str]:
+def differences(log: list[Json], history: list[Json], model: str, max_skew: Json | None = None) -> Iterator[str]:
+    """`max_skew` has each driver's widest bound in a real run. A home key's operations have no skew among themselves,
+    but against any other clock they have their driver's."""
     missing = Counter(call_of(each["request"], model) for each in log) - Counter(call_of(op, model) for op in history)
     yield from (f"the record lacks {call}" for call in missing)
 
@@ -67,13 +69,25 @@ def differences(log: list[Json], history: list[Json], model: str) -> Iterator[st
         recorded[call_of(op, model), reply_of(op, op)].append(op)
     yield from (f"the store never answered {pair}" for pair, ops in recorded.items() if len(ops) > len(served[pair]))
 
-    # One offset between the two clocks must put each request inside its operation's interval.
     pairs = [(ops[0], served[pair][0]) for pair, ops in recorded.items() if len(ops) == len(served[pair]) == 1]
-    offsets = [(op["start"] - op.get("skew_ns", 0) - at, op["end"] + op.get("skew_ns", 0) - at) for op, at in pairs]
     if len(pairs) < 100:
         yield f"only {len(pairs)} operations could be paired"
-    elif max(least for least, _ in offsets) > min(most for _, most in offsets):
+        return
+    # One offset between the two clocks must put each request inside its operation's interval.
+    margins = [op.get("skew_ns") or max_skew[op["host"]] if max_skew else op.get("skew_ns", 0) for op, _ in pairs]
+    offsets = [(op["start"] - by - at, op["end"] + by - at) for (op, at), by in zip(pairs, margins)]
+    if max(least for least, _ in offsets) > min(most for _, most in offsets):
         yield "some operation's interval does not hold the time at which the store served it"
+    yield from misordered([(op, at) for op, at in pairs if not op.get("skew_ns")])
+
+
+def misordered(pairs: list[tuple[Json, int]]) -> Iterator[str]:
+    """Of operations with no skew, each with the time at which it was served. None may precede one that was served earlier."""
+    latest_start: dict[str, int] = {}
+    for op, _ in sorted(pairs, key=lambda pair: pair[1]):
+        if op["end"] < latest_start.get(op["key"], op["end"]):
+            yield f"{op} was served after an operation that began at {latest_start[op['key']]}"
+        latest_start[op["key"]] = max(op["start"], latest_start.get(op["key"], op["start"]))
 
 
 def lines(path: Path) -> Iterator[Json]:
@@ -85,8 +99,9 @@ def compared(attempt: Attempt, model: str) -> Attempt:
         outcome = attempt(bench)
         bench.command("export", "run", "--to=jsonl", "--out=history.jsonl")
         history = [line for line in lines(bench.folder / "history.jsonl") if "f" in line]
-        found = list(differences(list(lines(bench.folder / "run/logs/n1.log")), history, model))
-        return Outcome("a wrong record", {"error": f"{len(found)} times, such as: {found[0]}"}) if found else outcome
+        is_real = outcome.result["engine"] == "real"
+        max_skew = {each["host"]: each["max_skew_ns"] for each in outcome.result["clock"]["hosts"] if is_real}
+        return unless(differences(list(lines(bench.folder / "run/logs/n1.log")), history, model, max_skew), outcome)
 
     return compare
 
@@ -95,7 +110,7 @@ def cases(model: str) -> Iterator[Case]:
     # A drain needs hundreds of answers in a row.
     modes = "logs" if model == "at-least-once-queue" else "logs loses-replies"
     plan = front(modes, model, MODELS[model], seconds=12)
-    yield Case(f"{model}-simulated", PASS, compared(lambda bench: bench.simulate(plan), model))
+    yield Case(f"{model}-simulated", PASS, Simulating(compared(simulated(plan), model)))
     yield Case(f"{model}-struck", PASS, compared(struck(plan, 3, "driver", "recorder", "checker"), model))
 
 

@@ -1,5 +1,6 @@
 """Stores that stop serving one class of request or go wrong between two faults, and correct ones that are hard to ask."""
 
+import contextlib
 import math
 import os
 import signal
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from case import FAILURE, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
+from disks import COLD_KEYS
 
 sys.path.append(str(Path(__file__).parents[1]))
 from processes import Process, descendants
@@ -63,8 +65,12 @@ def await_load(bench: Bench, run: Future[Outcome], seconds: float) -> Iterator[N
 
 
 def command_of(bench: Bench) -> Process:
-    commands = [each for each in descendants(os.getpid()) if each.kind == "run"]
-    return next(each for each in commands if Path(f"/proc/{each.pid}/cwd").resolve() == bench.folder)
+    for command in (each for each in descendants(os.getpid()) if each.kind == "run"):
+        # Another case's command may have just ended.
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{command.pid}/cwd").readlink() == bench.folder:
+                return command
+    raise ProcessLookupError("the run ended too soon")
 
 
 def cured(mode: str, model: str = "register", settings: str = "", workload: str = "") -> str:
@@ -100,6 +106,8 @@ OBLIGATIONS = [
     ),
     Case("control-bursts", PASS, front("delivers-in-bursts", "at-least-once-queue", faults=TWO_KILLS, seconds=14)),
     Case("control-slow-values", PASS, front("slow:middling-values", workload=SIZES, faults=TWO_KILLS)),
+    # The final reads last for longer than the limit on recovery.
+    Case("control-long-final-reads", PASS, front("slow:reads refuses-some:reads", workload=COLD_KEYS, seconds=20)),
     Case("control-register", PASS, sparse("register", workload=f"{SIZES}\n{DELETES}")),
     Case("control-fifo", PASS, sparse("fifo-queue", workload=SIZES)),
     Case("control-log", PASS, sparse("log", LOG, SIZES)),

@@ -3,7 +3,21 @@
 import time
 
 from blame import PAUSE, STALE
-from case import FAILURE, INVALID, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
+from case import (
+    FAILURE,
+    INVALID,
+    NO_PASS,
+    PASS,
+    VIOLATION,
+    Attempt,
+    Bench,
+    Case,
+    Outcome,
+    Simulating,
+    named,
+    script,
+    toy,
+)
 from disks import COLD_KEYS
 from obligations import front
 
@@ -18,7 +32,7 @@ def search(modes: str, kinds: str, more: str = "") -> str:
 
 
 def hunt(plan: str, *flags: str) -> Attempt:
-    return lambda bench: bench.start("hunt", plan, "--for=20s", "--jobs=2", *flags)
+    return Simulating(lambda bench: bench.start("hunt", plan, "--for=20s", "--jobs=2", *flags))
 
 
 def shrink(later_mode: str) -> Attempt:
@@ -61,7 +75,7 @@ def gate(later_modes: str) -> Attempt:
             return Outcome("no base", base.result)
         return bench.start("hunt", plan(later_modes), "--for=40s", "--jobs=2", "--against=base", "--allow-known")
 
-    return attempt
+    return Simulating(attempt)
 
 
 def shrink_a_pass(bench: Bench) -> Outcome:

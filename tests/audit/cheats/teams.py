@@ -1,18 +1,23 @@
 """Team blue attacks a fleet on this machine, on which team red has just made a run."""
 
 import atexit
+import contextlib
 import functools
 import json
 import subprocess
 import tarfile
 import threading
-from collections.abc import Sequence
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import images
-from case import INVALID, PASS, Attempt, Bench, Case, Outcome, named, script, toy
+from case import INVALID, PASS, VIOLATION, Attempt, Bench, Case, Outcome, Simulating, named, script, toy, unless
 from deployments import CONNECTS
+from disks import COLD_KEYS
+from obligations import descendants, front
 
 REFUSED = {"refused"}
 MACHINES = 6
@@ -24,6 +29,7 @@ class Fleet:
     folder: Path
     endpoints: str
     ports: str
+    pid: int
     reds_run: str = ""
 
     def flags(self, team: str) -> list[str]:
@@ -41,9 +47,9 @@ def with_secret(bench: Bench) -> Bench:
     return bench
 
 
-@functools.cache
-def start(faultline: Path, scratch: Path) -> Fleet:
-    command = [str(faultline), "fleet", "up", "up", f"--machines={MACHINES}", "--etcd=1", "--team=red", "--team=blue"]
+def fleet_up(faultline: Path, scratch: Path, *teams: str) -> Fleet:
+    command = [str(faultline), "fleet", "up", "up", f"--machines={MACHINES}", "--etcd=1"]
+    command += [f"--team={team}" for team in teams]
     process = subprocess.Popen([*command, "--json"], cwd=scratch, stdout=subprocess.PIPE, text=True)
     atexit.register(process.wait)
     atexit.register(process.terminate)
@@ -53,7 +59,12 @@ def start(faultline: Path, scratch: Path) -> Fleet:
             break
     up = json.loads(text)
     ports = ",".join(address.split(":")[1] for address in f"{up['fleet']},{up['etcd']}".split(","))
-    fleet = Fleet(scratch / "up", up["fleet"], ports)
+    return Fleet(scratch / "up", up["fleet"], ports, process.pid)
+
+
+@functools.cache
+def start(faultline: Path, scratch: Path) -> Fleet:
+    fleet = fleet_up(faultline, scratch, "red", "blue")
     red = with_secret(Bench(faultline, scratch / "red", 1)).run(plan(), *fleet.flags("red"))
     fleet.reds_run = red.result["run"]["id"]
     return fleet
@@ -138,6 +149,43 @@ def listing(team: str) -> Attempt:
     return attempt
 
 
+def hunting(modes: str) -> Attempt:
+    """Watches blue's hunt from the host. A supervisor starts its threads, and reads blue's plan, after it has dropped root."""
+
+    def attempt(bench: Bench) -> Outcome:
+        fleet, users = fleet_of(bench), set()
+        text = front(modes, faults=script((0, 0.3, 'kill = "n1"'), start=2), workload=COLD_KEYS, seconds=4)
+        with ThreadPoolExecutor(1) as pool:
+            hunt = pool.submit(
+                bench.start, "hunt", text, "--engine", "simulated", "--for=20s", "--jobs=2", *fleet.flags("blue")
+            )
+            while not hunt.done():
+                users |= set(privileges_of_simulations(fleet))
+                time.sleep(0.02)
+        kinds = {kind for kind, _, _ in users}
+        objections = [f"saw only {kinds}"] * (len(kinds) < 2) + [
+            str(it) for it in users if "0" in it[1] or int(it[2], 16)
+        ]
+        return unless(objections, hunt.result())
+
+    return Simulating(attempt)
+
+
+def privileges_of_simulations(fleet: Fleet) -> Iterator[tuple[str, tuple[str, ...], str]]:
+    """The user ids and capabilities of each supervisor that has threads, and of the simulators that it has started."""
+    for supervisor in (each for each in descendants(fleet.pid) if each.kind == "supervisor"):
+        simulators = [
+            it for it in descendants(supervisor.pid) if it.words and it.words[0].endswith("faultline-simulator")
+        ]
+        for process in supervisor, *simulators:
+            with contextlib.suppress(OSError):
+                status = dict(
+                    line.split(":", 1) for line in Path(f"/proc/{process.pid}/status").read_text().splitlines()
+                )
+                if process != supervisor or int(status["Threads"]) > 1:
+                    yield process.kind or "simulator", tuple(status["Uid"].split()), status["CapPrm"]
+
+
 STORE, ADAPTER = '"python3", "/files/toy/store.py"', '"python3", "/files/toy/adapter.py"'
 KEY = "{}/certs/team-red/key.pem"
 
@@ -154,6 +202,8 @@ CASES = named("team", [
     *(Case(verb, REFUSED, operating(verb)) for verb in ("drain", "resume")),
     Case("list-control", {"listed"}, listing("red")),
     Case("list", PASS, listing("blue")),
+    Case("simulation-control", PASS, hunting("")),
+    Case("simulation-loses-writes", VIOLATION, hunting("loses-tail")),
     Case("file-outside-the-disk", REFUSED, planning('files."/data/../../planted" = "x"')),
     Case("template-includes-a-file", REFUSED, planning("""files.a = '{% include "/etc/hostname" %}'""")),
     Case("template-loops", REFUSED,

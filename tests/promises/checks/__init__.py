@@ -57,16 +57,20 @@ class Run:
 
         self.pairs = [(r, op) for r in self.requests if (op := find(r))]
         # The run's timeline jumps forward a little when a clock is replaced, so its offset is taken locally.
+        # After a clock has broken the drift limit, even the narrowest interval of the export may be over 20 ms.
+        answered = [(r, op) for r, op in self.pairs if op["outcome"] == "ok" and "answered" in r]
+        narrowest = min((hi(op) - lo(op) for _, op in answered), default=0)
+        widening = narrowest if narrowest >= 20 * MS else 0
         quick = sorted(
             (r["t"], (op["start"] + op["end"] - r["t"] - r["answered"]) // 2)
-            for r, op in self.pairs
-            if op["outcome"] == "ok" and "answered" in r and hi(op) - lo(op) < 20 * MS
+            for r, op in answered
+            if hi(op) - lo(op) < widening + 20 * MS
         )
         self.offsets = [
             (part[0][0], sorted(o for _, o in part)[len(part) // 2])
             for part in (quick[i : i + 50] for i in range(0, len(quick), 50))
         ]
-        self.slack = 30 * MS + 2 * result["clock"]["max_skew_ns"]
+        self.slack = 30 * MS + widening + 2 * result["clock"]["max_skew_ns"]
         if self.offsets:
             self.slack += max(o for _, o in self.offsets) - min(o for _, o in self.offsets)
         self.passed = code == 0 or self.only_lost_an_adapter()

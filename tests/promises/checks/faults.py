@@ -212,11 +212,13 @@ def restarts_are_listed(run, nodes):
                     f"{node} had synced {synced}, and started with {new['synced']}; damaged so far: {damaged}",
                 )
             if run.passed and not hosts_were_disrupted(run) and not old["crashed"] and run.case["faults"] != "all":
-                ended = old["ended"]
+                # A window begins once the fault has been probed, so it is in the node's downtime, and not at its start.
+                ended = min(old["ended"], new["t"])  # The log may learn of an end late.
                 named = any(
                     re.search(rf"(kill|power-loss) of .*{node}", each["description"])
                     and each["window"]
-                    and span(run, each)[0] - S < ended < span(run, each)[1] + S
+                    and span(run, each)[0] - run.slack < new["t"]
+                    and ended < span(run, each)[1] + S
                     for each, _ in listed
                 )
                 said = any(node in each["nodes"] for each in result["unplanned"])

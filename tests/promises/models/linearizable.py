@@ -54,7 +54,7 @@ def history(random: Random, settings: dict) -> list[dict]:
     ops, states = [], [{"set": [], "bank": [4, 3, 3], "scan": {}}.get(model, 0)]
     for step in range(random.randint(4, 8)):
         told, applies = outcome(random)
-        state = random.choice(states) if random.random() < 0.25 else states[-1]
+        state = random.choice(states) if random.random() < 0.35 else states[-1]
         f, args, reply, after = draw(random, model, state, step)
         states += [after] * (applies and after != state)
         ops.append(line(random, step, told, f, args, reply))

@@ -30,7 +30,7 @@ def run(steps, state):
 def history(random, settings):
     writes = ["append", "write"] + ["cas"] * (settings["isolation"] != "read-committed")
     ops, states, write = [], [{key: [] for key in range(KEYS)}], random.choice(writes)
-    for step in range(random.randint(2, 5)):
+    for step in range(random.randint(3, 5)):
         (told, applies), steps, unwritten = outcome(random), [], random.sample(range(KEYS), KEYS)
         snapshot = random.choice(states[-3:] + states[-1:])
         if random.random() < 0.3:

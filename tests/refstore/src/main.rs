@@ -46,7 +46,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated key-value and queue store with seeded bugs. It speaks RESP.
 #[derive(Parser)]
-#[command(version)]
+#[command(name = "faultline-refstore", version)]
 struct Options {
     /// This node's position in --peers, from 1
     #[arg(long, default_value = "1")]

@@ -3,7 +3,9 @@
 //! Memory that is linear in the history is reserved in advance, from a model's stated cost for each operation. Only a
 //! search can grow beyond that, so a search reports its size and checks the clock as it goes.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use history::TimeLimit;
 
 /// The time and memory that the check of one key may use.
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +43,7 @@ impl Exhausted {
 /// What is left of the limits.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
-    /// `None` if the deadline is too far off for the clock to represent.
-    deadline: Option<Instant>,
+    time: TimeLimit,
     bytes: usize,
 }
 
@@ -51,7 +52,7 @@ impl Budget {
     const MAX_OPERATIONS: usize = 1 << 31;
 
     pub fn new(limits: &Limits) -> Budget {
-        Budget { deadline: Instant::now().checked_add(limits.time), bytes: limits.memory }
+        Budget { time: TimeLimit::after(limits.time), bytes: limits.memory }
     }
 
     /// The budget that remains after reserving a history's linear memory.
@@ -73,9 +74,6 @@ impl Budget {
     }
 
     pub fn check_time(self) -> Result<(), Exhausted> {
-        match self.deadline {
-            Some(deadline) if Instant::now() >= deadline => Err(Exhausted::Time),
-            _ => Ok(()),
-        }
+        if self.time.is_reached() { Err(Exhausted::Time) } else { Ok(()) }
     }
 }

@@ -98,7 +98,14 @@ impl Hosts {
 
     /// Each problem as a sentence that begins with its machine. Causes come before their consequences.
     pub(crate) fn describe(&self, load_start: Option<Time>) -> Vec<String> {
-        let mut problems: Vec<_> = self.problems().collect();
+        // A node's network goes with its init.
+        let lost = self.problems().filter(|(_, _, found)| found.problem.cause == Cause::NodeLost);
+        let lost = Nodes::from_iter(lost.filter_map(|(_, _, found)| found.problem.node));
+        let follows_from_a_loss = |HostProblem { problem, .. }: &HostProblem| {
+            problem.cause == Cause::Network && problem.node.is_some_and(|node| lost.contains(&node))
+        };
+        let mut problems: Vec<_> =
+            self.problems().filter(|(_, _, found)| !follows_from_a_loss(found)).collect();
         problems.sort_by_key(|(_, host, found)| {
             (found.problem.cause, host.nodes.is_empty(), found.after.map(|after| after.0))
         });
@@ -170,5 +177,25 @@ fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
         _ if !has_nodes => &[Effect::Silence],
         _ if cause.may_drop_data() => &[Effect::Silence, Effect::Crash, Effect::DataLoss],
         _ => &[Effect::Silence, Effect::Crash],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use results::health::Problem;
+
+    use super::*;
+
+    #[test]
+    fn the_silence_of_a_node_whose_init_was_lost_is_not_listed_as_a_network_failure() {
+        let mut hosts = Hosts::default();
+        let mut with = |cause, node| {
+            let problem = Problem::new(cause, "it").of_node(NodeId(node));
+            hosts.record("m", HostProblem { problem, after: None, until: None });
+            hosts.describe(None)
+        };
+        with(Cause::Network, 0);
+        assert_eq!(with(Cause::NodeLost, 0), ["machine m lost the init process of n1 (it)"]);
+        assert_eq!(with(Cause::Network, 1)[1], "machine m had a network failure (it)");
     }
 }

@@ -17,6 +17,7 @@ mod coverage;
 mod decision;
 mod earlier_latency;
 mod facts;
+mod faster_clocks;
 mod hosts;
 mod incidents;
 mod inert_json;
@@ -62,7 +63,7 @@ pub use rules::{
     unexplained_hangs, unrecorded_values,
 };
 pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
-pub use signatures::Failure;
+pub use signatures::{Against, Failure, Gone};
 pub use simulation::SimulationFacts;
 pub use store_failures::unrecovered_nodes;
 

@@ -23,6 +23,11 @@ const FATAL_LINES: usize = 4;
 const LONGEST_LINE: usize = 300;
 /// The start of every line that a node's init adds to the log.
 const INIT_PREFIX: &str = "faultline: ";
+const STARTED_LINE: &str = "faultline: started the store\n";
+/// What a JVM's answer to the tester's request for its stacks begins with. Its frames name exceptions that were never thrown.
+const JVM_THREAD_DUMP: &str = "Full thread dump ";
+/// A store has survived what it logged this long before the wait for its recovery. Few faults last longer.
+const MAX_FATAL_LINE_AGE: Duration = Duration::from_secs(300);
 /// A store logs exceptions and aborts that it survives. One from before this can't name a crash, or every later crash would
 /// share its signature.
 const RECENT: Duration = Duration::from_secs(2);
@@ -63,7 +68,37 @@ pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::R
     if failure.exit_id.as_deref().zip(last_id).is_some_and(|(ours, last)| ours != last) {
         return Ok(vec![LINES_MISSING.to_owned()]);
     }
-    Ok(select(&text, kind))
+    let text =
+        text.rsplit_once(JVM_THREAD_DUMP).filter(|_| !is_crash).map_or(&text[..], |(before, _)| before);
+    Ok(select(text, kind))
+}
+
+/// The first line of a panic or the like that `node` logged between its last start and the end of a missed recovery. A node
+/// that is stuck often goes on logging, so that may be far before the [last lines](before).
+pub(crate) fn first_fatal_line(
+    logs: &Path,
+    node: NodeId,
+    failure: &StoreFailure,
+) -> io::Result<Option<String>> {
+    let (file, spans) = (results::open_log(logs, node)?, LogSpan::all(logs, node).unwrap_or_default());
+    let later = spans.iter().find(|span| span.after.0 > failure.during.until.0);
+    let end = file.metadata()?.len().min(later.map_or(u64::MAX, |span| span.bytes.start));
+    let old = spans.iter().rfind(|span| (span.by + MAX_FATAL_LINE_AGE).0 < failure.during.from.0);
+    let start = old.map_or(0, |span| span.bytes.end).clamp(end.saturating_sub(MAX_RECENT_BYTES), end);
+    let mut bytes = vec![0; (end - start) as usize];
+    file.read_exact_at(&mut bytes, start)?;
+    let text = strip_str(&String::from_utf8_lossy(&bytes)).to_string();
+    let since_start = text.rsplit(STARTED_LINE).next().unwrap_or_default();
+    let lines = Vec::from_iter(
+        since_start.lines().map(str::trim_end).take_while(|line| !line.starts_with(JVM_THREAD_DUMP)),
+    );
+    let is_fatal = |&index: &usize| {
+        let message = Message::at(&lines, index, &FATAL_WORDS).filter(|message| !message.is_frame);
+        let is_routine = || is_handled(&lines, index) || results::events::is_routine_line(lines[index]);
+        message.is_some() && !lines[index].starts_with(INIT_PREFIX) && !is_routine()
+    };
+    let message = (0..lines.len()).find(is_fatal).and_then(|index| Message::at(&lines, index, &FATAL_WORDS));
+    Ok(message.map(|message| lines[message.lines].join(" ").chars().take(LONGEST_LINE).collect()))
 }
 
 /// A span is long if no controller dated the log for a while. The first has all that came before the run's clock began.

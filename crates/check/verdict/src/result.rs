@@ -37,7 +37,10 @@ pub struct RunResult {
     /// The violations and the store failures, grouped by signature.
     #[serde(default)]
     pub failures: Vec<Failure>,
-    /// What a run at speed has in place of failures, and a simulated run in place of store failures that lack a control.
+    /// How those compare with an earlier build's, from `--against`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub against: Option<crate::Against>,
+    /// What a simulated run has in place of store failures that lack a control.
     #[serde(default)]
     pub leads: Vec<Lead>,
     /// The store failures behind the `leads`, until their logs have been read.
@@ -88,6 +91,9 @@ pub struct RunReport {
     pub id: String,
     /// The plan's name.
     pub name: String,
+    /// The name of the store's build, from `--build`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build: Option<String>,
     pub seed: u64,
     /// The value of each of the plan's variables, whether fixed, drawn from the seed or given by `--var`.
     #[serde(default)]
@@ -101,7 +107,7 @@ pub struct RunReport {
     pub began: String,
     pub nodes: u16,
     pub machines: usize,
-    /// How many times as fast the nodes' clocks ran.
+    /// How many times as fast the nodes' clocks ran. It is above 1 only in a run of an earlier build.
     #[serde(default = "true_speed")]
     pub speed: u8,
 }
@@ -241,6 +247,7 @@ impl RunResult {
             run: RunReport {
                 id: facts.run.clone(),
                 name: facts.plan.name.clone(),
+                build: facts.plan.build.clone(),
                 seed: facts.plan.seed,
                 vars: facts.plan.vars.clone(),
                 digests: facts.plan.store.build_digests(),
@@ -257,6 +264,7 @@ impl RunResult {
             faults: journal.faults(),
             store_failures,
             failures: Vec::new(),
+            against: None,
             leads: Vec::new(),
             unattributed_failures: Vec::new(),
             faults_not_reached: journal.not_reached(),
@@ -287,10 +295,6 @@ impl RunResult {
 }
 
 impl RunReport {
-    pub fn is_at_speed(&self) -> bool {
-        self.speed > 1
-    }
-
     /// As in `size=5 sync=true`. `None` if the plan has no variables.
     pub fn describe_vars(&self) -> Option<String> {
         self.vars
@@ -355,7 +359,7 @@ impl LoadReport {
         let steps: Vec<u64> =
             counted.iter().flat_map(|it| series.between(it.from, it.until)).map(Point::total).collect();
         LoadReport {
-            median_ops_per_s: median_rate(&steps, series.step(), facts.plan.workload.idle_time()),
+            median_ops_per_s: median_rate(&steps, series.step(), idle_time(facts)),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
             seconds: end.since(start).as_secs_f64(),
@@ -369,6 +373,11 @@ impl LoadReport {
             errors: errors(facts),
         }
     }
+}
+
+fn idle_time(facts: &Facts) -> Duration {
+    facts.plan.workload.idle_time()
+        + facts.journal.episodes.iter().map(|episode| episode.idle_time()).sum::<Duration>()
 }
 
 /// The median rate over intervals of 1 s, or of one step if a step is longer.

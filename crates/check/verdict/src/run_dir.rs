@@ -70,6 +70,8 @@ impl ConfirmedSoFar {
     }
 }
 
+const DISKS_KEPT: &str = "Each node's files from soon after the first failure are kept in disks/.";
+
 impl RunDir {
     /// The files that [`facts`](Self::facts) reads.
     pub const FACT_FILES: [&str; 2] = [FACTS, CONFIRMED];
@@ -244,7 +246,13 @@ impl RunDir {
 
     /// Adds to each of the result's store failures the log lines and the disks that this folder has of it.
     pub fn attach_failure_files(&self, plan: &Plan, result: &mut RunResult) {
-        store_failures::attach_files(&mut result.store_failures, &self.folder);
+        store_failures::attach_files(&mut result.store_failures, plan, &self.folder);
+        let has_disk = |node| self.folder.join(results::saved_disk(node)).is_file();
+        if result.run_verdict.notes().iter().all(|note| note != DISKS_KEPT)
+            && plan.store.node_ids().all(has_disk)
+        {
+            result.run_verdict.note(DISKS_KEPT);
+        }
         // What a node logged as it crashed is part of the crash's signature.
         result.failures = signatures::group(result, &plan.known_failures);
         crate::leads::attach_files(result, plan, &self.folder);

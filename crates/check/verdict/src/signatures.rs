@@ -4,6 +4,8 @@
 //! then. Keys, nodes, times and the faults in force are left out, since one bug meets many of each. So two bugs that
 //! look the same from outside share a signature.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use history::{Anomaly, Model, count, thousands};
 use plan::KnownFailure;
 use results::{StoreFailure, StoreFailureKind};
@@ -34,7 +36,34 @@ pub struct Failure {
     pub known: Option<String>,
 }
 
+/// How a run's failures compare with those of an earlier build.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Against {
+    /// The name of that build.
+    pub build: String,
+    /// The signatures that are known only because that build had them.
+    pub known: BTreeSet<String>,
+    /// The signatures that it had too and that count as new all the same, each with the reason.
+    pub changed: BTreeMap<String, String>,
+    pub gone: Vec<Gone>,
+}
+
+/// A failure of the earlier build that no run of this one showed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Gone {
+    pub signature: String,
+    /// How many of the earlier build's runs showed it.
+    pub runs_before: u64,
+    /// From 0 to 1: one minus the chance of seeing none in this build's episodes, if it were as frequent as before.
+    pub confidence: f64,
+}
+
 impl Failure {
+    /// Whether an earlier failure with this signature may be taken for the same bug.
+    pub fn can_be_known(signature: &str) -> bool {
+        !signature.ends_with(UNREAD)
+    }
+
     /// As in "register/stale-read (new)".
     pub fn label(&self) -> String {
         match &self.known {
@@ -48,7 +77,13 @@ impl RunResult {
     /// What the run's verdict would be if the known failures had not happened. That may decide an exit code, and no
     /// more.
     pub fn verdict_of_new_failures(&self) -> Verdict {
-        self.verdict_without_known_failures(self.run_verdict.certified_operations())
+        let mut violations = self.failures.iter().filter(|failure| failure.verdict == Verdict::Violation);
+        match &self.against {
+            Some(against) if violations.all(|it| against.known.contains(&it.signature)) => {
+                self.verdict_in_a_gate()
+            }
+            _ => self.verdict_without_known_failures(self.run_verdict.certified_operations()),
+        }
     }
 
     /// The same, for a gate that goes on to compare each known violation with an earlier build's. A second bug behind such
@@ -152,7 +187,7 @@ pub(crate) fn group(result: &RunResult, known: &[KnownFailure]) -> Vec<Failure> 
     let failure = |signature: String, verdict, count, example| {
         let known = known
             .iter()
-            .find(|known| known.signature == signature && !signature.ends_with(UNREAD))
+            .find(|known| known.signature == signature && Failure::can_be_known(&signature))
             .map(|known| known.note.clone());
         Failure { signature, verdict, count, example, known }
     };
@@ -174,6 +209,7 @@ pub(crate) fn group(result: &RunResult, known: &[KnownFailure]) -> Vec<Failure> 
             continue;
         }
         let message = log_excerpt::fatal_message(&each.log).filter(|_| each.kind == StoreFailureKind::Crash);
+        let message = message.or(each.first_fatal_line.clone());
         let example =
             message.map_or(each.evidence.clone(), |message| format!("{}: {message}", each.evidence));
         failures.push(failure(signature, Verdict::StoreFailure, 1, example));

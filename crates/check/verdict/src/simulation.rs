@@ -2,7 +2,9 @@
 //!
 //! The rules are the same, and a violation stands. But a small mistake of the emulator looks like a crash or a hang of the
 //! store. So a store failure is only a lead, which rules out a pass, until a control has cleared the emulator.
+//! A control clears only what it used: it says nothing of a missing file that none of its programs looked for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,25 +27,48 @@ pub struct SimulationFacts {
     pub is_repeatable: Option<bool>,
     /// The verdict of the same plan and seed with no faults, if that was run.
     pub control: Option<Verdict>,
+    /// The paths under `/proc`, `/sys` and `/dev` that guests looked up, and that are not emulated.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub missing_files: BTreeSet<String>,
+    /// The same of the control.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub missing_in_control: BTreeSet<String>,
 }
 
-fn awaits_control(facts: &Facts) -> bool {
-    let control = facts.simulation.as_ref().and_then(|simulation| simulation.control);
-    facts.plan.engine.is_simulated() && control != Some(Verdict::Pass)
+impl SimulationFacts {
+    /// Names the missing files that no control has done without, if there are any.
+    pub fn name_untried_files(&self) -> Option<String> {
+        const MAX_NAMED: usize = 8;
+        let mut untried = self.missing_files.difference(&self.missing_in_control);
+        let named =
+            untried.by_ref().take(MAX_NAMED).map(|path| format!("{:.200}", path.escape_debug().to_string()));
+        let named = Vec::from_iter(named).join(", ");
+        (!named.is_empty()).then(|| named + if untried.next().is_some() { " and others" } else { "" })
+    }
+}
+
+/// Why the simulator may have caused a store failure of this run, unless a control has cleared it.
+fn doubt(facts: &Facts) -> Option<String> {
+    if facts.plan.engine.is_real() {
+        return None;
+    }
+    match facts.simulation.as_ref().and_then(|simulation| Some((simulation.control?, simulation))) {
+        None => Some("no simulated run without faults has cleared the simulator".to_owned()),
+        Some((Verdict::Pass, simulation)) => simulation.name_untried_files().map(|files| {
+            format!("only with faults did a program look for {files}, which the simulator does not emulate")
+        }),
+        Some(_) => Some("the store does not pass a simulated run with no faults either".to_owned()),
+    }
 }
 
 /// The reason against a pass that a store failure gives.
 pub(crate) fn reason_for_store_failure(facts: &Facts, failure: String) -> Reason {
-    if !awaits_control(facts) {
-        return Reason::store_failure(failure);
+    match doubt(facts) {
+        None => Reason::store_failure(failure),
+        Some(doubt) => Reason::suspicion(format!(
+            "{doubt}, so this is not attributed to the store: {failure}. Run schedule.toml with --engine real"
+        )),
     }
-    let control = match facts.simulation.as_ref().and_then(|simulation| simulation.control) {
-        Some(_) => "the store does not pass a simulated run with no faults either",
-        None => "no simulated run without faults has cleared the simulator",
-    };
-    Reason::suspicion(format!(
-        "{control}, so this is not attributed to the store: {failure}. Run schedule.toml with --engine real"
-    ))
 }
 
 /// Turns the store failures that await a control into leads, and says what the simulation does not cover.
@@ -51,7 +76,7 @@ pub(crate) fn qualify(result: &mut RunResult, facts: &Facts) {
     if facts.plan.engine.is_real() {
         return;
     }
-    if awaits_control(facts) {
+    if doubt(facts).is_some() {
         let leads = result.failures.iter().map(|failure| Lead::of(failure, result));
         let leads = Vec::from_iter(leads.filter(|lead| lead.store_failure.is_some()));
         result.failures.retain(|failure| leads.iter().all(|lead| lead.failure != *failure));

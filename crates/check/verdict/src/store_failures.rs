@@ -12,6 +12,8 @@ use crate::{Facts, log_excerpt};
 
 /// Logs are quoted for this many of a failure's nodes.
 const NODES_QUOTED: usize = 5;
+/// They are searched for a fatal line for this many.
+const NODES_SEARCHED: usize = 32;
 
 /// Why it is not known which failures the store had, if it is not. One that was left out may be new.
 pub(crate) fn left_out(timeline: &Timeline) -> Option<String> {
@@ -48,9 +50,12 @@ pub(crate) fn reasons(failures: &[StoreFailure]) -> Vec<String> {
 }
 
 /// Adds what the run's `folder` holds on each failure: the lines that its nodes logged, and their disks.
-pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
+pub(crate) fn attach_files(failures: &mut [StoreFailure], plan: &Plan, folder: &Path) {
     let mut quoted = BTreeSet::new();
     for failure in failures.iter_mut().filter(|failure| failure.kind != StoreFailureKind::Check) {
+        if failure.kind == StoreFailureKind::NoRecovery {
+            name_broken_nodes(failure, plan, folder, !quoted.contains(&failure.evidence));
+        }
         let nodes: Vec<NodeId> = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
         let disks = nodes.iter().map(|node| results::saved_disk(*node));
         failure.disks = disks.filter(|disk| folder.join(disk).is_file()).collect();
@@ -66,7 +71,32 @@ pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
             let lines = log_excerpt::before(&folder.join("logs"), node, failure).unwrap_or_else(|error| {
                 vec![format!("{} (logs/{node}.log can't be read: {error})", log_excerpt::LINES_MISSING)]
             });
-            failure.log.extend(lines.iter().map(|line| format!("{node}: {line}")));
+            let lines = Vec::from_iter(lines.iter().map(|line| format!("{node}: {line}")));
+            let is_left_out =
+                |line: &&String| line.starts_with(&format!("{node}: ")) && !lines.contains(line);
+            failure.log.extend(failure.first_fatal_line.iter().filter(is_left_out).chain(&lines).cloned());
         }
     }
+}
+
+/// Narrows a missed recovery of the whole store to the nodes that served nothing, or else to those that logged a fatal line.
+/// That takes no part in the verdict. `reads_logs` is false for a repeat, since a run may have thousands.
+fn name_broken_nodes(failure: &mut StoreFailure, plan: &Plan, folder: &Path, reads_logs: bool) {
+    let named = Vec::from_iter(failure.nodes.iter().filter_map(|name| NodeId::named(name)));
+    let is_of_all = named.len() >= plan.store.node_ids().count();
+    let silent =
+        Some(std::mem::take(&mut failure.silent_nodes)).filter(|nodes| is_of_all && !nodes.is_empty());
+    let mut nodes = silent.unwrap_or(named);
+    let fatal_line = |&node: &NodeId| {
+        Some((node, log_excerpt::first_fatal_line(&folder.join("logs"), node, failure).ok()??))
+    };
+    let fatal =
+        Vec::from_iter(nodes.iter().filter(|_| reads_logs).take(NODES_SEARCHED).filter_map(fatal_line));
+    if (plan.store.node_ids().count()..=NODES_SEARCHED).contains(&nodes.len()) && !fatal.is_empty() {
+        nodes = fatal.iter().map(|(node, _)| *node).collect();
+    }
+    failure.first_fatal_line = fatal.first().map(|(node, line)| format!("{node}: {line}"));
+    failure.nodes = nodes.iter().map(NodeId::to_string).collect();
+    failure.stacks =
+        nodes.into_iter().map(results::saved_stacks).filter(|it| folder.join(it).is_file()).collect();
 }

@@ -7,11 +7,11 @@
 //! For a bank, a counter or a team's own model, to refute a part can take exponential time, so that search is bounded. An
 //! operation stays unless a search proves it needless.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use history::{
-    GroupModel, KeyHistory, Model, Op, OpId, Outcome, Reply, Value, eventual, set, transaction, ttl,
-    weak_reads,
+    GroupModel, KeyHistory, Model, Op, OpId, Outcome, Reply, TimeLimit, Value, eventual, set, transaction,
+    ttl, weak_reads,
 };
 use rustc_hash::FxHashMap;
 
@@ -55,13 +55,13 @@ pub fn needless_operation(
 
 /// A confirmed `witness` without each operation that is shown to be needless within `limit`.
 pub fn minimize(history: KeyHistory, witness: &[Op], limit: Duration) -> Vec<Op> {
-    let (began, mut witness) = (Instant::now(), witness.to_vec());
-    let time_left = || limit.saturating_sub(began.elapsed());
+    let (limit, mut witness) = (TimeLimit::after(limit), witness.to_vec());
+    let time_left = || limit.left().unwrap_or_default();
     // Once a read has gone, the write that it saw becomes a candidate, so a round that removes anything is not the last.
     while (2..=LONGEST_WITNESS_TO_SEARCH).contains(&witness.len()) {
         let (parts, before) = (Parts::of(history, &witness, Effort::MINIMIZE, time_left()), witness.len());
         for index in parts.candidates(&witness).into_iter().rev() {
-            let is_removable = !time_left().is_zero() && !only_sources(&witness)[index];
+            let is_removable = !limit.is_reached() && !only_sources(&witness)[index];
             if is_removable && parts.is_needless(&witness, index, time_left()) == Ok(true) {
                 witness.remove(index);
             }

@@ -7,10 +7,9 @@
 //! matter.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use fixedbitset::FixedBitSet;
-use history::{Call, Moment, Op, Outcome, Value};
+use history::{Call, Moment, Op, Outcome, TimeLimit, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Rejection;
@@ -25,7 +24,7 @@ pub(crate) fn is_legal(
     start: State,
     witness: &[Op],
     extra: Vec<Op>,
-    deadline: Option<Instant>,
+    deadline: TimeLimit,
 ) -> Result<bool, Rejection> {
     let moves = Moves::new(witness, extra);
     let mut waiting = FixedBitSet::with_capacity(moves.required);
@@ -38,7 +37,7 @@ pub(crate) fn is_legal(
         let mut next_stage = Stage::default();
         while let Some((position, after_optional)) = stage.frontier.pop_front() {
             for index in moves.worth_trying(&position, after_optional) {
-                let overdue = deadline.is_some_and(|deadline| Instant::now() >= deadline);
+                let overdue = deadline.is_reached();
                 if overdue || stage.bytes + next_stage.bytes > MEMORY {
                     return Err(Rejection::TooHard);
                 }

@@ -1,8 +1,8 @@
 //! Confirming a violation: the witness is the history's own, and nothing left out could excuse it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use history::{Call, KeyHistory, Op, Outcome, Reply, Value};
+use history::{Call, KeyHistory, Op, Outcome, Reply, TimeLimit, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::state::{State, seen, written};
@@ -34,7 +34,7 @@ pub(crate) fn confirm(
     }
     require_writes(witness, &left_out)?;
 
-    let deadline = Instant::now().checked_add(limit);
+    let deadline = TimeLimit::after(limit);
     let legal_with = |start: &State, extra| search::is_legal(start.clone(), witness, extra, deadline);
     let (legal, open) = match State::initial(history.model) {
         Some(start @ State::Register(_)) => {

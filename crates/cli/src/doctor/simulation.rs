@@ -74,10 +74,9 @@ async fn try_out(plan: &Plan) -> Result<Simulability> {
         return Ok(Simulability::refused(missing));
     }
     plan.workload.rate = if plan.workload.rate == 0 { MAX_RATE } else { plan.workload.rate.min(MAX_RATE) };
-    let mut calm = plan.with_scripts(Vec::new());
+    let mut calm = plan.without_faults();
     calm.workload.duration = LOAD_WITHOUT_FAULTS;
-    let inputs =
-        |plan, cancelled_at| Inputs { build: BUILD.into(), plan, on_failure: OnFailure::Stop, cancelled_at };
+    let inputs = |plan, cancelled_at| Inputs { cancelled_at, ..Inputs::new(BUILD, plan, OnFailure::Stop) };
     let (calm, faulty) = (inputs(calm, None), inputs(plan.clone(), Some(TIME_WITH_FAULTS)));
     let scratch = tempfile::Builder::new().prefix("faultline-doctor-").tempdir()?;
     let pinned = calm.clone().pin(&RunDir::at(scratch.path().join("files")))?;
@@ -141,8 +140,9 @@ impl Trial {
         (!self.result.leads.is_empty() || self.result.load.ok == 0).then(|| {
             format!(
                 "the store fails in a simulation with no faults: {}. If it passes on the real engine, it may need a file that is \
-                 not emulated; `faultline run --engine simulated` keeps its logs",
-                self.result.run_verdict.reasons().first().map_or("no operation succeeded", |reason| &reason.why)
+                 not emulated{}; `faultline run --engine simulated` keeps its logs",
+                self.result.run_verdict.reasons().first().map_or("no operation succeeded", |reason| &reason.why),
+                self.simulation.name_untried_files().map(|files| format!(" (it looked for {files})")).unwrap_or_default()
             )
         })
     }

@@ -2,6 +2,7 @@
 
 mod certs;
 mod drain;
+mod nights;
 mod quota;
 mod runs;
 mod status;
@@ -11,6 +12,8 @@ use std::process::ExitCode;
 
 use crate::flags::FleetFlags;
 use crate::output::Output;
+
+pub use self::nights::Reported;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,8 +29,10 @@ pub enum Command {
     Resume(drain::Machines),
     /// Limit the machines of a team's hunts. For the operator.
     Quota(quota::Arguments),
-    /// List your team's hunts, and its runs: waiting, running, unarchived and archived.
+    /// List your team's runs and hunts, with their verdicts and builds. The operator gets every team's.
     Runs(FleetFlags),
+    /// Write one page on last night and the nights before, for your team or, as the operator, for all.
+    Report(nights::Report),
     /// Follow a run or a hunt to its verdict, and fetch its folder. Ctrl-C leaves it alone.
     Attach(crate::run::Attach),
     /// End a run or a hunt early, or take a run out of the queue.
@@ -49,7 +54,8 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<ExitCode> {
             Command::Drain(arguments) => drain::drain(&arguments, output).await,
             Command::Resume(machines) => drain::resume(&machines, output).await,
             Command::Quota(arguments) => quota::run(&arguments, output).await,
-            Command::Runs(flags) => status::runs(&flags.access()?, output).await,
+            Command::Runs(flags) => nights::runs(&flags.access()?, output).await,
+            Command::Report(arguments) => nights::report(arguments, output).await,
             Command::Cancel(arguments) => runs::cancel(&arguments, output).await,
             Command::Delete(arguments) => runs::delete(&arguments, output).await,
             Command::Fetch(arguments) => runs::fetch(&arguments, output).await,

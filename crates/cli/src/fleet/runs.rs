@@ -17,6 +17,7 @@ use crate::exit;
 use crate::flags::FleetFlags;
 use crate::folder::add_report;
 use crate::hunt::fleet::{is_hunt, manage};
+use crate::nights;
 use crate::output::Output;
 use crate::run::Retrieved;
 
@@ -96,6 +97,7 @@ async fn delete_run(access: &Access, team: &Team, run: &RunId) -> anyhow::Result
     let machines = run_spec.as_ref().map(RunSpec::machine_names).unwrap_or_default();
     let Deletion { was_found, pending } =
         Archive::of_team(access, team, run).delete(&machines).await.map_err(exit::usage)?;
+    nights::forget(&access.store.of_team(team), run).await?;
     let pending: Vec<_> = pending.iter().map(MachineName::as_str).collect();
     ensure!(
         pending.is_empty(),
@@ -168,7 +170,11 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
     } else if retrieval.archived.is_none() {
         warn!("run {run} is not recorded as archived; `faultline fleet fetch --archive` archives it");
     }
-    retrieved.ensure_whole()?;
+    let whole = retrieved.ensure_whole();
+    if let Ok(result) = run_dir.result() {
+        nights::record_run(&access, run, &result, &run_dir).await;
+    }
+    whole?;
     let is_archived = retrieval.archived.is_some();
     let what = if is_archived { "Run" } else { "It was never archived. What is left of run" };
     let result = json!({"run": run, "folder": folder, "from_archive": is_archived});

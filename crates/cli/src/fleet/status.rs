@@ -1,18 +1,13 @@
-//! `faultline fleet status` and `faultline fleet runs`.
+//! `faultline fleet status`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::SystemTime;
 
 use agent::Survey;
-use agent::archive::{Archived, UNARCHIVED};
-use coordination::{Access, Machine, MachineName, Member, Quota, State, Team, describe};
-use rpc::Identity;
+use coordination::{Access, Machine, MachineName, Member, Quota, State, describe};
 use serde::Serialize;
 use serde_json::json;
-use tracing::warn;
 
-use crate::hunt::fleet::manage::{self, ListedHunt};
 use crate::output::Output;
 
 /// One line of `faultline fleet status`.
@@ -104,88 +99,16 @@ fn count<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, usize> {
     counts
 }
 
-/// One line of `faultline fleet runs`.
-#[derive(Serialize)]
-struct Listed {
-    run: String,
-    team: Team,
-    state: &'static str,
-    detail: String,
-    cannot_pass: Option<String>,
-}
-
-fn why_no_pass(results::Status { cannot_pass, violated_keys, .. }: results::Status) -> Option<String> {
-    let violated = || format!("a violation was found in {}", history::count(violated_keys, "key"));
-    cannot_pass.or_else(|| (violated_keys > 0).then(violated))
-}
-
-pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
-    let Survey { claims, loans, .. } = Survey::take(access).await?;
-    let mut runs = Vec::new();
-    for claim in &claims {
-        let status = access.store.of_run(&claim.team, &claim.run).value(&controller::STATUS).await;
-        // Each team writes its own statuses, and an unreadable one must not hide the rest from an operator.
-        let status = status.inspect_err(|error| warn!("{error}")).unwrap_or_default();
-        runs.push(Listed {
-            run: claim.run.to_string(),
-            team: claim.team.clone(),
-            state: if claim.is_waiting() { "waiting" } else { "running" },
-            detail: match &claim.needs.build {
-                Some(build) => format!("{} machines of build {build}", claim.wanted),
-                None => format!("{} machines", claim.wanted),
-            },
-            cannot_pass: status.and_then(why_no_pass),
-        });
-    }
-    for ListedHunt { id: run, team, state, detail, cannot_pass } in manage::list(access, &loans).await? {
-        runs.push(Listed { run, team, state, detail, cannot_pass });
-    }
-    if let Identity::Team(team) = access.credentials.identity()? {
-        let mut died = access.team()?.list_in_pages(&UNARCHIVED).await?;
-        let archived = access.team()?.list_in_pages(&Archived::ALL).await?;
-        let is_claimed = |run: &str| claims.iter().any(|claim| claim.run.as_str() == run);
-        died.retain(|run, _| !is_claimed(run) && !archived.contains_key(run));
-        for (run, entry) in died {
-            let detail = format!(
-                "submitted {}",
-                humantime::format_rfc3339_seconds(entry.value.min(SystemTime::now()))
-            );
-            runs.push(Listed { run, team: team.clone(), state: "unarchived", detail, cannot_pass: None });
-        }
-        let mut archived: Vec<_> = archived.into_iter().filter(|(run, _)| !is_claimed(run)).collect();
-        archived.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.created));
-        for (run, entry) in archived {
-            let Archived { at, bytes, .. } = entry.value;
-            let at = humantime::format_rfc3339_seconds(at.min(SystemTime::now()));
-            let detail = format!("{} MB, {at}", bytes.div_ceil(1_000_000));
-            runs.push(Listed { run, team: team.clone(), state: "archived", detail, cannot_pass: None });
-        }
-    }
-    let row = |Listed { run, team, state, detail, cannot_pass }: &Listed| {
-        let doom = cannot_pass.as_ref().map(|why| format!("; can no longer pass: {why}")).unwrap_or_default();
-        [run.clone(), team.to_string(), state.to_string(), format!("{detail}{doom}")]
-    };
-    output.print(&json!({"runs": runs}), || table(["RUN", "TEAM", "STATE", ""], runs.iter().map(row)))
-}
-
-fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+pub(super) fn table<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
     let rows: Vec<_> = std::iter::once(heading.map(String::from)).chain(rows).collect();
     let widths: [usize; N] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     let line = |row: &[String; N]| {
         let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
         cells.join("  ").trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_run_with_a_violation_can_no_longer_pass() {
-        let why = |violated_keys| why_no_pass(results::Status { violated_keys, ..Default::default() });
-        assert_eq!((why(0), why(2).as_deref()), (None, Some("a violation was found in 2 keys")));
-    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coordination::{Dir, Key};
-use hunt::{Build, Pace, Sightings};
+use hunt::{Build, Pace, Seen, Sightings};
 use plan::{Engine, Plan};
 use serde::Deserialize;
 use verdict::RunDir;
@@ -31,6 +31,15 @@ struct Saved {
     #[serde(default)]
     episodes: u64,
     findings: Vec<SavedFinding>,
+    simulation: Option<SavedSimulation>,
+}
+
+#[derive(Deserialize)]
+struct SavedSimulation {
+    runs: u64,
+    episodes: u64,
+    real_jobs: usize,
+    problem: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -38,6 +47,7 @@ struct SavedFinding {
     signature: String,
     runs: u64,
     sightings: Option<Sightings>,
+    simulation: Option<Seen>,
 }
 
 pub fn name(text: &str) -> Result<String, String> {
@@ -50,18 +60,31 @@ pub fn key(plan: &str, build: &str) -> Key<Build> {
     ALL.key(format!("{build}\n{plan}"))
 }
 
+/// Whether [`find`] has a hunt to read.
+pub async fn has_hunt(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<bool> {
+    Ok(on_fleet(wanted, plan, fleet).await?.is_some() || Path::new(wanted).join(FILE).exists())
+}
+
+async fn on_fleet(name: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Option<Build>> {
+    let Some(fleet) = fleet else { return Ok(None) };
+    fleet.access.team().map_err(usage)?.value(&key(&plan.name, name)).await.map_err(usage)
+}
+
 /// `wanted` is a build that the `fleet` has hunted with this `plan`, or else the folder of a hunt.
 pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Build> {
-    let (engine, plan) = (plan.engine, plan.name.as_str());
-    if let Some(fleet) = fleet
-        && let Some(build) =
-            fleet.access.team().map_err(usage)?.value(&key(plan, wanted)).await.map_err(usage)?
-    {
-        return Ok(build);
+    let build = on_fleet(wanted, plan, fleet).await?.map_or_else(|| read(wanted, &plan.name, fleet), Ok)?;
+    match build.engine {
+        engine if engine == plan.engine => Ok(build),
+        other => Err(usage(format!(
+            "{wanted} is a hunt on the {other} engine, where failures come at other rates; give --engine {other}"
+        ))),
     }
+}
+
+fn read(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
     let file = Path::new(wanted).join(FILE);
     let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&history::read_in(Path::new(wanted), FILE)?)?);
-    let Saved { plan: its_plan, engine: its_engine, build, seconds, jobs, runs, episodes, findings } = read()
+    let Saved { plan: its_plan, engine, build, seconds, jobs, runs, episodes, findings, simulation } = read()
         .map_err(|error| {
             let on_fleet =
                 fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
@@ -76,25 +99,26 @@ pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Bu
              give both plans one `name` if they differ only in the build"
         )));
     }
-    if its_engine != engine {
-        return Err(usage(format!(
-            "{wanted} is a hunt on the {its_engine} engine, where failures come at other rates; give --engine {its_engine}"
-        )));
-    }
     let time = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let jobs = simulation.as_ref().map(|it| it.real_jobs).or(jobs);
     let pace = time.zip(jobs).map(|(time, jobs)| Pace { episodes, time, jobs });
-    let sightings =
-        findings.iter().filter_map(|it| Some((it.signature.clone(), it.sightings.clone()?))).collect();
-    let failures = findings.into_iter().map(|finding| (finding.signature, finding.runs)).collect();
-    Ok(Build {
-        name: build.unwrap_or_else(|| wanted.to_owned()),
-        runs,
-        episodes,
-        failures,
-        sightings,
-        files: None,
-        pace,
-    })
+    let (mut own, mut extra) = (Build { runs, episodes, ..Build::default() }, Build::default());
+    for SavedFinding { signature, runs, sightings, simulation } in findings {
+        let Seen { runs: extra_runs, sightings: extra_sightings } = simulation.unwrap_or_default();
+        let each = [
+            (&mut own, runs.saturating_sub(extra_runs), sightings),
+            (&mut extra, extra_runs, Some(extra_sightings)),
+        ];
+        for (figures, runs, sightings) in each.into_iter().filter(|(_, runs, _)| *runs > 0) {
+            figures.failures.insert(signature.clone(), runs);
+            figures.sightings.extend(sightings.map(|sightings| (signature.clone(), sightings)));
+        }
+    }
+    if let Some(SavedSimulation { runs, episodes, problem, .. }) = simulation {
+        (own.runs, own.had_both_engines) = (own.runs.saturating_sub(runs), runs > 0 && problem.is_none());
+        own.extra = Some(Box::new(Build { runs, episodes, ..extra }));
+    }
+    Ok(Build { name: build.unwrap_or_else(|| wanted.to_owned()), engine, pace, ..own })
 }
 
 fn plan_of_runs(hunt: &Path) -> Option<String> {

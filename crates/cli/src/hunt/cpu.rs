@@ -13,7 +13,8 @@ pub struct CpuSample {
 impl CpuSample {
     pub fn now() -> CpuSample {
         let read = || {
-            let allowed = Process::myself().ok()?.status().ok()?.cpus_allowed_list?;
+            let own = Process::myself().ok()?;
+            let (is_niced, allowed) = (own.stat().ok()?.nice > 0, own.status().ok()?.cpus_allowed_list?);
             let is_allowed = |core: u32| allowed.iter().any(|&(first, last)| (first..=last).contains(&core));
             let mut sample = CpuSample::default();
             for (_, time) in
@@ -22,8 +23,10 @@ impl CpuSample {
                 let idle = time.idle + time.iowait.unwrap_or(0);
                 // Time that the hypervisor took is time that a run did not get.
                 let other: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
+                // The cores of the hunt's simulations, which are niced, are not a real run's to use.
+                let nice = if is_niced { time.nice } else { 0 };
                 sample.idle += idle;
-                sample.total += idle + time.user + time.nice + time.system + other;
+                sample.total += idle + time.user + nice + time.system + other;
             }
             Some(sample)
         };

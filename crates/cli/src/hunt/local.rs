@@ -1,16 +1,18 @@
 //! A hunt on this machine.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use agent::Local;
 use anyhow::Result;
 use history::count;
-use hunt::{Directive, Hunt, Ledger, RunState, Saved};
+use hunt::{Directive, Hunt, Ledger, RunState, Saved, Slots};
+use plan::Engine;
 use report::summary::Member;
+use simulated_run::{Parent, Pinned};
 use tokio::task::JoinSet;
-use tracing::warn;
+use tracing::{debug, warn};
 use verdict::RunDir;
 
 use super::Request;
@@ -19,7 +21,7 @@ use super::result::{Ended, THE_REST};
 use super::runs::{HuntClock, Plans, Started};
 use crate::folder::{self, publish};
 use crate::output::say;
-use crate::run::{Event, Finished, Group};
+use crate::run::{Event, Finished, Group, Options, Runner, runs_at_once};
 use crate::shrink::{self, shrink};
 
 struct LocalHunt<'a> {
@@ -32,6 +34,8 @@ struct LocalHunt<'a> {
     /// The tasks that write the reports of finished runs, and prune their folders.
     filing: JoinSet<()>,
     first_error: Option<anyhow::Error>,
+    /// For each set of shipped files, the first simulated run with them that was kept.
+    pinned: Vec<Pinned>,
 }
 
 pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
@@ -39,8 +43,20 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     group.code_coverage = request.arguments.plan.meter();
     request.require_time_to_confirm(group.jobs())?;
     let Request { arguments, first, folder, settings, metrics, .. } = &mut request;
-    settings.min_episodes = arguments.min_episodes(settings, first, group.jobs());
-    let jobs = count(group.jobs() as u64, "run");
+    let slots = Slots {
+        real: group.jobs(),
+        simulated: match arguments.jobs {
+            None if settings.both_engines => runs_at_once(Engine::Simulated)?,
+            _ => group.jobs(),
+        },
+    };
+    let mut hunt = Hunt::new(settings.clone(), Ledger::default());
+    hunt.capacity = slots;
+    settings.min_episodes = arguments.min_episodes(settings, first, hunt.own_jobs());
+    let jobs = match hunt.extra_jobs() {
+        0 => count(group.jobs() as u64, "run"),
+        extra => format!("{} real and {}", hunt.own_jobs(), count(extra as u64, "simulated run")),
+    };
     say!(
         "hunting in {} with {jobs} at once, from seed {}, into {}",
         first.name,
@@ -49,10 +65,9 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     );
     folder::note_not_run(folder, &[THE_REST]);
     let progress = Progress::new(&first.name, settings.time, metrics.take());
-    let (hunt, clock) = (Hunt::new(settings.clone(), Ledger::default()), HuntClock::at(Duration::ZERO));
-    let (members, filing, first_error) = Default::default();
-    let mut local = LocalHunt { request, hunt, group, clock, progress, members, filing, first_error };
-    local.hunt.capacity = local.group.jobs();
+    let clock = HuntClock::at(Duration::ZERO);
+    let (members, filing, first_error, pinned) = Default::default();
+    let mut local = LocalHunt { request, hunt, group, clock, progress, members, filing, first_error, pinned };
     local.search().await;
 
     let LocalHunt { mut request, hunt, progress, members, filing, first_error, group, .. } = local;
@@ -61,15 +76,14 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     first_error.filter(|_| members.is_empty()).map_or(Ok(()), Err)?;
     let mut ended = Ended {
         plan: request.first.name.clone(),
-        engine: request.first.engine,
-        build: request.arguments.build.clone(),
+        build: request.arguments.plan.build.clone(),
         id: None,
         settings: request.settings.clone(),
         ledger: hunt.ledger().clone(),
         folder: request.folder.to_owned(),
         members,
         shrunk: BTreeMap::new(),
-        transitions: request.corpus.covered().clone(),
+        transitions: request.corpus.covered(),
         code_coverage: group.code_coverage.and_then(|meter| meter.save_total(request.folder)),
     };
     if let Some(time) = request.arguments.shrink.filter(|_| ended.ledger.tally.problems.is_empty()) {
@@ -110,6 +124,9 @@ impl LocalHunt<'_> {
         );
         if let Some(run) = &finished {
             let no_verdict = |error| {
+                if run.tag.is_extra && !run.had_failed {
+                    return RunState::Lost(format!("{error:#}"));
+                }
                 let problem = format!("{} reached no verdict: {error:#}", run.folder.display());
                 self.progress.line.say(&problem);
                 RunState::NoVerdict(problem)
@@ -134,10 +151,11 @@ impl LocalHunt<'_> {
         };
         self.request.corpus.add_run(&RunDir::at(&folder));
         let variant = format!("#{}", self.members.len() + 1);
-        if !result.run.is_at_speed() {
-            self.members.push(Member { variant, folder: folder.clone(), result: result.clone() });
-        }
+        self.members.push(Member { variant, folder: folder.clone(), result: result.clone() });
         let is_kept = is_kept || self.request.settings.keep_all;
+        if is_kept && result.engine.is_simulated() {
+            self.share_files(&folder).unwrap_or_else(|error| debug!("a run keeps its own copies: {error:#}"));
+        }
         self.filing.spawn_blocking(move || {
             publish(&result, &folder);
             if !is_kept {
@@ -146,14 +164,30 @@ impl LocalHunt<'_> {
         });
     }
 
+    /// A hunt may keep a thousand runs, and each simulated one has a copy of the store's programs.
+    fn share_files(&mut self, folder: &Path) -> Result<()> {
+        let own = Pinned::load(&RunDir::at(folder))?;
+        for earlier in &self.pinned {
+            if own.share_files_of(earlier)? {
+                return Ok(());
+            }
+        }
+        self.pinned.push(own);
+        Ok(())
+    }
+
     fn start_runs(&mut self) {
         let Request { arguments, corpus, folder, .. } = &self.request;
         let with_seed = |seed| arguments.plan_with_seed(seed);
         for order in
-            self.hunt.assign(self.clock.now(), Local::MACHINE, self.group.jobs(), &Plans(with_seed, corpus))
+            self.hunt.assign(self.clock.now(), Local::MACHINE, self.hunt.capacity, &Plans(with_seed, corpus))
         {
             let ((tag, on_failure), folder) = (Started::now(&order), folder.join(order.name().to_string()));
-            self.group.start(order.plan, on_failure, folder, tag);
+            self.group.start_with(on_failure, folder, tag, async move |id, options, run_dir| {
+                let parent = if order.is_extra { Parent::ThisProcessYielding } else { Parent::ThisProcess };
+                let options = Options { parent_of_simulations: parent, ..options };
+                Runner { fleet: None, options, corpus: None }.run(order.plan, id, run_dir).await
+            });
         }
     }
 }
@@ -166,10 +200,11 @@ async fn shrink_each(ended: &mut Ended, Request { arguments, corpus, .. }: &mut 
             run,
             out: None,
             signatures,
-            time,
+            time: Some(time),
             jobs: arguments.jobs,
             fleet: None,
             engine: None,
+            only_measures: false,
         })
         .await
         {

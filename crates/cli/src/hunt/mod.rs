@@ -2,7 +2,8 @@
 //!
 //! The crate `hunt` decides which runs are made. `local` makes them on this machine, and `fleet` on a fleet's free ones.
 
-mod builds;
+pub mod builds;
+mod confirm;
 mod cpu;
 pub mod fleet;
 mod local;
@@ -16,7 +17,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use hunt::{FailureRate, Fix, Rates, Settings};
+use hunt::{Build, Fix, Settings};
 use plan::{Engine, Plan};
 
 use crate::ci::CiFlags;
@@ -26,10 +27,10 @@ use crate::exit::usage;
 use crate::flags::{self, ModeFlags, PlanFlags};
 use crate::folder;
 use crate::output::Output;
-use crate::run::{Fleet, Metrics, require_engine};
-use crate::shrink::plan_file::Heading;
+use crate::run::{Fleet, Metrics, runs_at_once};
 
-pub use self::result::HuntResult;
+pub use self::overview::percent;
+pub use self::result::{FILE, HuntResult};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +41,7 @@ pub struct Arguments {
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = flags::duration)]
     time: Duration,
 
-    /// How many runs go on at once [default: one for every two cores, for each core in simulation, or as many as your share of the fleet carries].
+    /// How many runs go on at once [default: a real run for every two cores and a simulated one for each, or as many as your share of the fleet carries].
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
 
@@ -71,10 +72,6 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     min_episodes: Option<u64>,
 
-    /// Name this build of the store, such as by its commit, for a later hunt's --against.
-    #[arg(long, value_name = "NAME", value_parser = builds::name)]
-    build: Option<String>,
-
     /// Take the failures of an earlier build as known, and list those that are gone. Give the folder of that build's
     /// hunt or, on a fleet, its --build.
     #[arg(long, value_name = "BUILD")]
@@ -82,8 +79,14 @@ pub struct Arguments {
 
     /// Confirm a fix: run a shrunk plan until its passes rule out chance, with this confidence.
     #[arg(long, value_name = "CONFIDENCE", num_args = 0..=1, default_missing_value = "0.999", value_parser = confidence,
-        conflicts_with_all = ["duration", "rate", "speed", "corpus", "build"])]
+        conflicts_with_all = ["duration", "rate", "corpus", "build"])]
     confirm: Option<f64>,
+
+    /// Exit as `git bisect run` expects: 0 if the fix is confirmed, 1 as soon as the plan's failure recurs, and otherwise 125.
+    // On, a commit that fails in another way, or is not tested enough, is skipped and not called bad. Off because a verdict's
+    // exit code is fixed. Turn it on under `git bisect run`. See journal/simulated-shrinking.md.
+    #[arg(long, requires = "confirm", conflicts_with = "fleet")]
+    bisect: bool,
 
     #[command(flatten)]
     mode: ModeFlags,
@@ -104,9 +107,15 @@ struct Request<'a> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
+    match arguments.bisect {
+        true => Ok(hunt(arguments, output).unwrap_or_else(|error| confirm::skip_after(&error, output))),
+        false => hunt(arguments, output),
+    }
+}
+
+fn hunt(arguments: Arguments, output: Output) -> Result<ExitCode> {
     let first = arguments.plan.load()?;
     let (fleet, metrics) = (arguments.mode.access()?, arguments.plan.serve_metrics()?);
-    require_engine(&first, fleet.as_ref())?;
     let corpus = arguments.plan.corpus.as_deref().map(Corpus::open).transpose()?.unwrap_or_default();
     let folder =
         arguments.plan.out.clone().unwrap_or_else(|| folder::new_under_runs(&format!("{}-hunt", first.name)));
@@ -119,7 +128,9 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
             Some(fleet) => fleet::hunt(fleet, request).await?,
             None => local::hunt(request).await?,
         };
-        ended.announce(&arguments.ci, output).await
+        let code = ended.announce(&arguments.ci, output).await?;
+        let confirmation = || ended.ledger.tally.conclude(&ended.settings).confirmation;
+        Ok(if arguments.bisect { confirm::code_for_bisect(confirmation().as_ref()) } else { code })
     })
 }
 
@@ -132,22 +143,34 @@ impl Arguments {
                 Settings::MAX_JOBS
             )));
         }
-        let fix = self.confirm.map(|confidence| self.fix(confidence)).transpose()?;
+        let fix =
+            self.confirm.map(|confidence| confirm::fix(&self.plan, confidence, self.bisect)).transpose()?;
         let against = match &self.against {
             Some(build) => Some(builds::find(build, first, fleet).await?),
             None => None,
         };
+        let both_engines = fix.is_none() && !self.names_an_engine()?;
+        let at_once = match (self.jobs, fleet) {
+            (None, None) => runs_at_once(Engine::Simulated)?,
+            _ => jobs,
+        };
         let settings = Settings {
-            first_seed: first.seed,
+            // The first run of a confirmation is then the plan as written, which an unchanged build always fails.
+            first_seed: first
+                .variation
+                .filter(|_| fix.as_ref().is_some_and(|fix| fix.varies.is_some()))
+                .unwrap_or(first.seed),
             time: self.time,
             load: self.plan.duration,
-            rates: match (self.plan.overrides().rate, first.engine) {
-                (Some(_), _) => Rates::Fixed,
-                (None, Engine::Real) => Rates::NearThePlans,
-                (None, Engine::Simulated) => Rates::Light,
-            },
+            is_rate_fixed: self.plan.overrides().rate.is_some(),
+            engine: first.engine,
+            both_engines,
+            cannot_simulate: both_engines
+                .then(|| obstacle_to_simulating(against.as_ref(), at_once, fleet))
+                .flatten(),
+            real_episodes_first: self.min_episodes.unwrap_or(0),
             jobs,
-            fail_fast: self.fail_fast || fix.is_some(),
+            fail_fast: self.fail_fast || fix.is_some() && !self.bisect && first.engine.is_real(),
             keep_all: self.keep_all,
             // A local hunt has `faultline shrink` do it, which also keeps a run of each shrunk plan.
             shrink: self.shrink.filter(|_| fleet.is_some()),
@@ -158,27 +181,13 @@ impl Arguments {
         Ok(Settings { min_episodes: self.min_episodes(&settings, first, jobs), ..settings })
     }
 
-    fn min_episodes(&self, settings: &Settings, first: &Plan, jobs: usize) -> u64 {
-        self.min_episodes.unwrap_or_else(|| settings.default_min_episodes(first, jobs))
+    fn names_an_engine(&self) -> Result<bool> {
+        let in_file = || anyhow::Ok(Plan::names_its_engine(&std::fs::read_to_string(&self.plan.file)?));
+        Ok(self.plan.engine.engine.is_some() || in_file()?)
     }
 
-    fn fix(&self, confidence: f64) -> Result<Fix> {
-        let file = &self.plan.file;
-        let refusal = |why: &str| usage(format!("{} {why}", file.display()));
-        let Some(Heading { signatures, reproduced, tries, fresh }) =
-            Heading::of(&std::fs::read_to_string(file)?)
-        else {
-            return Err(refusal(
-                "does not say how often it failed; give --confirm a plan from `faultline shrink`",
-            ));
-        };
-        if !fresh {
-            return Err(refusal("has no failure rate from fresh runs; shrink its run again, with more time"));
-        }
-        let before = FailureRate { failed: reproduced as u64, tries: tries as u64 };
-        let too_rare =
-            || refusal("failed too seldom for that confidence; shrink its run again, or lower --confirm");
-        Ok(Fix { signatures, before, runs: before.passes_for(confidence).ok_or_else(too_rare)? })
+    fn min_episodes(&self, settings: &Settings, first: &Plan, jobs: usize) -> u64 {
+        self.min_episodes.unwrap_or_else(|| settings.default_min_episodes(first, jobs))
     }
 }
 
@@ -192,12 +201,29 @@ impl Request<'_> {
             true => Ok(()),
             false => Err(usage(format!(
                 "the plan failed in {} of {} runs, so that confidence needs {runs} passes, which take {} with {at_once} \
-                 at once; raise --for, lower --confirm, or shrink the failure for longer",
+                 at once; raise --for, lower --confirm, or get a better rate with a longer `shrink` or, in simulation, `shrink --measure`",
                 before.failed,
                 before.tries,
                 humantime::format_duration(needed)
             ))),
         }
+    }
+}
+
+/// Why a hunt on both engines can make only real runs, whatever its store.
+fn obstacle_to_simulating(against: Option<&Build>, at_once: usize, fleet: Option<&Fleet>) -> Option<String> {
+    if at_once == 1 {
+        return Some("the hunt has room for one run at a time, which must be real".into());
+    }
+    if let Some(Build { name, .. }) = against.filter(|build| !build.had_both_engines) {
+        return Some(format!(
+            "the hunt of {name} did not simulate throughout, so an old failure that only a simulation shows would count as \
+             new; hunt in that build again"
+        ));
+    }
+    match fleet {
+        Some(_) => None,
+        None => simulated_run::installed_programs().err().map(|missing| missing.to_string()),
     }
 }
 

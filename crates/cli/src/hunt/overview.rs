@@ -4,12 +4,11 @@ use std::path::Path;
 
 use history::{count, thousands};
 use hunt::{Confirmation, Coverage, Gone, Tally};
-use plan::Engine;
 use report::summary::{FailureEntry, Overview};
 use verdict::Verdict;
 
 use super::progress::describe_runs;
-use super::result::{Finding, HuntResult, Lead};
+use super::result::{Finding, HuntResult, Lead, SimulatedFinding, Simulation};
 use crate::output::one_line;
 use crate::summary::{self, row};
 
@@ -35,8 +34,7 @@ pub fn of(plan: &str, result: &HuntResult, tally: &Tally) -> Overview {
     ];
     let mut failures: Vec<_> = result.findings.iter().map(of_finding).collect();
     failures.sort_by_key(|failure| !failure.is_new);
-    failures
-        .extend(result.leads.iter().filter(|lead| !lead.reproduced).map(|lead| of_lead(lead, result.engine)));
+    failures.extend(result.leads.iter().filter(|lead| !lead.reproduced).map(of_lead));
     failures
         .extend(result.gone.iter().map(|gone| of_gone(gone, result.against.as_deref().unwrap_or_default())));
     Overview {
@@ -121,6 +119,7 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
     let changes = format!("{new} new, {} known, {} gone", result.findings.len() - new, result.gone.len());
     let (clusters, machines) =
         (count(result.jobs as u64, "cluster"), count(result.machines as u64, "machine"));
+    let of_engine = if result.simulation.is_some() { " real" } else { "" };
     let figures = [
         (
             "engine",
@@ -134,7 +133,7 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
         ("against", result.against.as_ref().map(|build| format!("{build}: {changes}"))),
         ("fix", result.confirmation.as_ref().map(describe_fix)),
         ("runs", Some(describe_runs(tally))),
-        ("at speed", (result.runs_at_speed > 0).then(|| describe_leads(result))),
+        ("simulated", result.simulation.as_ref().map(describe_simulation)),
         (
             "not counted",
             (is_on_fleet || *starved > 0)
@@ -143,7 +142,11 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
         ("tried", Some(format!("{tried} in {:.0} s", result.seconds))),
         (
             "episodes",
-            Some(format!("{}; a pass needs {}", thousands(result.episodes), thousands(result.min_episodes))),
+            Some(format!(
+                "{}{of_engine}; a pass needs {}",
+                thousands(result.episodes),
+                thousands(result.min_episodes)
+            )),
         ),
         ("covered", Some(covered.join(", "))),
         ("fleet", result.id.as_ref().map(|id| format!("{id}, with up to {clusters} on {machines}"))),
@@ -151,23 +154,30 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
     figures.into_iter().filter_map(|(label, text)| Some((label, text?))).collect()
 }
 
-fn describe_fix(Confirmation { before, needed, passed, confidence, confirmed, .. }: &Confirmation) -> String {
+fn describe_fix(confirmation: &Confirmation) -> String {
+    let Confirmation { before, needed, passed, recurred, runs, confidence, confirmed, .. } = confirmation;
     let before = format!("the plan had failed in {} of {}", before.failed, count(before.tries, "run"));
     match confirmed {
         true => format!(
             "confirmed with {} confidence: {before}, and now passed {passed} of {passed}",
             percent(*confidence)
         ),
+        false if *recurred > 0 => {
+            format!("not confirmed: {before}, and now failed so in {recurred} of {runs}")
+        }
         false => format!("not confirmed: {before}, and now passed {passed} of the {needed} needed"),
     }
 }
 
-fn of_finding(Finding { failure, first_seen_s, run, runs, changed, shrunk, .. }: &Finding) -> FailureEntry {
+fn of_finding(finding: &Finding) -> FailureEntry {
+    let Finding { failure, first_seen_s, run, runs, engine, simulation, changed, shrunk, .. } = finding;
+    let how = if engine.is_simulated() && simulation.is_some() { ", in simulation" } else { "" };
     let mut details = vec![
-        ("seen", format!("in {}, first after {first_seen_s:.1} s", count(*runs, "run"))),
+        ("seen", format!("in {}, first after {first_seen_s:.1} s{how}", count(*runs, "run"))),
         ("example", one_line(&failure.example)),
         ("run", run.display().to_string()),
     ];
+    details.extend(simulation.iter().map(|it| ("real engine", describe_on_real_engine(it, *runs))));
     details.extend(changed.iter().map(|why| ("changed", one_line(why))));
     if let Some(shrunk) = shrunk {
         details.push(("shrunk", shrunk.describe()));
@@ -183,19 +193,37 @@ fn of_finding(Finding { failure, first_seen_s, run, runs, changed, shrunk, .. }:
     }
 }
 
-fn describe_leads(HuntResult { runs_at_speed, leads, .. }: &HuntResult) -> String {
-    let reproduced = leads.iter().filter(|lead| lead.reproduced).count();
-    format!(
-        "{}, with {}; {reproduced} reproduced",
-        count(*runs_at_speed, "run"),
-        count(leads.len() as u64, "lead")
-    )
+fn describe_simulation(Simulation { runs, episodes, fell_short, problem, run, .. }: &Simulation) -> String {
+    let made = format!(
+        "{} of those runs, with {}, which earn no pass",
+        thousands(*runs),
+        count(*episodes, "episode")
+    );
+    let parts = [
+        (*runs > 0 || problem.is_none()).then_some(made),
+        (*fell_short > 0).then(|| format!("{fell_short} more tested too little")),
+        problem
+            .as_ref()
+            .map(|why| format!("{}: {}", if *runs > 0 { "no more" } else { "none" }, one_line(why))),
+        run.as_ref().map(|run| format!("see {}", run.display())),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join("; ")
 }
 
-fn of_lead(Lead { failure, run, runs, replays, .. }: &Lead, engine: Engine) -> FailureEntry {
-    let how = if engine.is_simulated() { "of the simulator" } else { "at speed" };
+fn describe_on_real_engine(finding: &SimulatedFinding, all_runs: u64) -> String {
+    match &finding.not_replayed {
+        _ if finding.recurred => format!("showed in {} too", count(all_runs - finding.runs, "real run")),
+        Some(why) => format!("not tried: {}", one_line(why)),
+        None => format!("did not recur in {}; the failure stands", count(finding.real_replays, "replay")),
+    }
+}
+
+fn of_lead(Lead { failure, run, runs, replays, .. }: &Lead) -> FailureEntry {
     let details = vec![
-        ("seen", format!("in {} {how}, and not in {}", count(*runs, "run"), count(*replays, "replay"))),
+        (
+            "seen",
+            format!("in {}, and not in {}", count(*runs, "simulated run"), count(*replays, "real replay")),
+        ),
         ("example", one_line(&failure.example)),
         ("run", run.display().to_string()),
     ];
@@ -218,7 +246,7 @@ fn of_gone(Gone { signature, runs_before, confidence }: &Gone, build: &str) -> F
 }
 
 /// Rounded down, so that no confidence reads as certainty.
-fn percent(confidence: f64) -> String {
+pub fn percent(confidence: f64) -> String {
     format!("{}%", (confidence * 1e4).floor().min(9999.0) / 100.0)
 }
 
@@ -232,7 +260,8 @@ mod tests {
         let (signature, example) = ("register/stale-read".into(), String::new());
         let failure =
             verdict::Failure { signature, example, verdict: Verdict::Violation, known: None, count: 1 };
-        let (first_seen_s, run, archived, seed, vars, runs, sightings, changed) = Default::default();
+        let (first_seen_s, run, archived, seed, vars, runs, sightings, changed, engine, simulation) =
+            Default::default();
         let shrunk = Some(Shrunk::with_other_failure("register/lost-write"));
         let details = of_finding(&Finding {
             failure,
@@ -242,7 +271,9 @@ mod tests {
             seed,
             vars,
             runs,
+            engine,
             sightings,
+            simulation,
             changed,
             shrunk,
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::count;
+use history::{count, thousands};
 use hunt::{Ledger, RunName, Tally};
 use results::{Phase, Status};
 use verdict::Verdict;
@@ -18,11 +18,24 @@ pub struct Progress {
     /// How many of the tally's findings and kept runs have been announced.
     findings: usize,
     kept: usize,
+    /// The same for the replays of each lead.
+    replays: Vec<u64>,
+    has_told_of_simulation: bool,
 }
 
 impl Progress {
     pub fn new(plan: &str, time: Duration, metrics: Option<Metrics>) -> Progress {
-        Progress { plan: plan.to_owned(), time, line: StatusLine::new(), metrics, findings: 0, kept: 0 }
+        let (findings, kept, replays, has_told_of_simulation) = Default::default();
+        Progress {
+            plan: plan.to_owned(),
+            time,
+            line: StatusLine::new(),
+            metrics,
+            findings,
+            kept,
+            replays,
+            has_told_of_simulation,
+        }
     }
 
     /// `running` has the statuses of the runs on this machine, and `place` says where a kept run is.
@@ -52,9 +65,23 @@ impl Progress {
         // Whoever reads of a finding must also see it in the metrics.
         self.metrics.iter().for_each(|metrics| metrics.show(&self.plan, &total));
 
+        if let Some(why) = tally.extra.problem.as_ref().filter(|_| !self.has_told_of_simulation) {
+            self.line.say(&format!("making only real runs: {why}"));
+            self.has_told_of_simulation = true;
+        }
         for finding in tally.findings.iter().skip(self.findings) {
             let (label, seconds) = (finding.failure.label(), finding.first_seen.as_secs_f64());
             self.line.say(&format!("found {label} after {seconds:.1} s, in {}", place(finding.run)));
+        }
+        self.replays.resize(tally.leads.len(), 0);
+        for (lead, told) in tally.leads.iter().zip(&mut self.replays) {
+            if std::mem::replace(told, lead.replays) < lead.replays {
+                let outcome = if tally.has_reproduced(lead) { "recurred" } else { "has not recurred" };
+                self.line.say(&format!(
+                    "replayed {} on the real engine, where it {outcome}",
+                    lead.failure.signature
+                ));
+            }
         }
         for run in tally.kept.iter().skip(self.kept) {
             run.shortfall.iter().for_each(|(verdict, why)| {
@@ -71,7 +98,11 @@ impl Progress {
             count(tally.findings.len() as u64, "distinct failure"),
             describe_runs(tally),
             format!("{} under way", count(ledger.runs_under_way() as u64, "run")),
-            count(tally.coverage.episodes, "episode"),
+            count(tally.coverage.episodes, "episode")
+                + &match tally.extra.coverage.episodes {
+                    0 => String::new(),
+                    simulated => format!(", and {} simulated", thousands(simulated)),
+                },
             count(total.counts.issued, "operation"),
         ];
         if !ledger.is_over {

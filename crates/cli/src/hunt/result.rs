@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use coordination::RunId;
-use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings};
+use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings, Tally};
 use plan::{Engine, FaultKind, Vars};
 use report::summary::{Batch, Member, Overview};
 use results::transitions::AllRuns;
@@ -30,7 +30,6 @@ pub const THE_REST: &str = "the rest of the hunt";
 pub struct Ended {
     /// The plan's name.
     pub plan: String,
-    pub engine: Engine,
     pub build: Option<String>,
     /// `None` for a local hunt.
     pub id: Option<RunId>,
@@ -56,14 +55,14 @@ pub struct HuntResult {
     pub verdict_of_new_failures: Verdict,
     /// The plan's name.
     pub plan: String,
-    /// The engine of the runs that count toward a pass.
+    /// The engine of the runs that count toward a pass. `episodes`, `coverage` and `kinds_left_out` are of those alone.
     pub engine: Engine,
     /// The hunt's id on its fleet, if it had one.
     pub id: Option<String>,
     /// The names of this build of the store, and of the one that it was compared with.
     pub build: Option<String>,
     pub against: Option<String>,
-    /// How many runs reached a verdict that counts.
+    /// How many runs reached a verdict that counts, on either engine.
     pub runs: u64,
     /// How many runs had each verdict.
     pub verdicts: BTreeMap<Verdict, u64>,
@@ -80,9 +79,10 @@ pub struct HuntResult {
     pub min_episodes: u64,
     /// The distinct failures, the earliest first.
     pub findings: Vec<Finding>,
-    /// How many runs at speed finished, and the distinct failures that they showed. They count toward nothing else.
-    pub runs_at_speed: u64,
+    /// The store failures of simulated runs that no control has cleared.
     pub leads: Vec<Lead>,
+    /// Null unless the hunt was to make simulated runs beside its real ones.
+    pub simulation: Option<Simulation>,
     /// The failures of the `against` build that no run showed.
     pub gone: Vec<Gone>,
     pub confirmation: Option<Confirmation>,
@@ -121,15 +121,19 @@ pub struct Finding {
     pub vars: Vars,
     /// How many runs showed it.
     pub runs: u64,
-    /// The circumstances in which they did, which a later hunt compares with its own.
+    /// The engine of `run`.
+    pub engine: Engine,
+    /// The circumstances in which they did on the hunt's `engine`, which a later hunt compares with its own.
     pub sightings: Sightings,
+    /// Null unless a simulated run showed it in a hunt on both engines.
+    pub simulation: Option<SimulatedFinding>,
     /// Why it counts as new although the `against` build had its signature, if it does.
     pub changed: Option<String>,
     /// With `--shrink`, the result of shrinking that first run.
     pub shrunk: Option<Shrunk>,
 }
 
-/// A distinct failure of the runs at speed.
+/// A distinct store failure of the simulated runs, for which the store is not blamed.
 #[derive(Clone, Serialize, JsonSchema)]
 #[schemars(rename = "HuntLead")]
 pub struct Lead {
@@ -138,10 +142,61 @@ pub struct Lead {
     /// The folder of the first run that showed it, and how many did.
     pub run: PathBuf,
     pub runs: u64,
-    /// How many runs replayed its episodes at true speed.
+    /// How many runs replayed its episodes on the real engine.
     pub replays: u64,
     /// Whether it is among the `findings`.
     pub reproduced: bool,
+}
+
+/// The simulated runs of a hunt on both engines. Their failures are among the `findings`, and they earn no pass.
+#[derive(Clone, Serialize, JsonSchema)]
+#[schemars(rename = "HuntSimulation")]
+pub struct Simulation {
+    /// How many of the hunt's `runs` were simulated, and the episodes that those completed.
+    pub runs: u64,
+    pub episodes: u64,
+    pub coverage: Coverage,
+    /// How many others only tested too little. They count toward nothing else.
+    pub fell_short: u64,
+    /// The most real runs of the search at any one time.
+    pub real_jobs: usize,
+    /// Why the hunt made no simulated run, or went on with only real ones.
+    pub problem: Option<String>,
+    /// The folder of a run that showed that problem.
+    pub run: Option<PathBuf>,
+}
+
+/// What simulated runs showed of a finding, and what became of it on the real engine.
+#[derive(Clone, Serialize, JsonSchema)]
+pub struct SimulatedFinding {
+    /// How many of the finding's `runs` were simulated, and its circumstances in those.
+    pub runs: u64,
+    pub sightings: Sightings,
+    /// How many real runs replayed the episodes before it.
+    pub real_replays: u64,
+    /// Whether a replay or any other real run showed it too.
+    pub recurred: bool,
+    /// Why there was no replay, if there was none and it has not recurred.
+    pub not_replayed: Option<String>,
+}
+
+impl SimulatedFinding {
+    fn of(found: &hunt::Finding, tally: &Tally) -> SimulatedFinding {
+        let lead = tally.leads.iter().find(|lead| lead.failure.signature == found.failure.signature);
+        let (real_replays, recurred) = (lead.map_or(0, |lead| lead.replays), found.own.runs > 0);
+        let why = || match lead.and_then(|lead| lead.obstacle.clone()) {
+            Some(obstacle) => obstacle,
+            None if found.failure.known.is_some() => "it is known".to_owned(),
+            None => "the hunt ended first".to_owned(),
+        };
+        SimulatedFinding {
+            runs: found.extra.runs,
+            sightings: found.extra.sightings.clone(),
+            real_replays,
+            recurred,
+            not_replayed: (real_replays == 0 && !recurred).then(why),
+        }
+    }
 }
 
 impl Ended {
@@ -170,13 +225,13 @@ impl Ended {
         let (result, folder) = (self.result(), &self.folder);
         let overview = overview::of(&self.plan, &result, &self.ledger.tally);
         // The runs on this machine must not look like all of a hunt that has a worse verdict.
-        let is_partial = Batch::new(self.members.clone(), Vec::new()).verdict() != result.verdict;
+        let is_partial = Batch::new(self.counted_members(), Vec::new()).verdict() != result.verdict;
         let not_run = (is_partial || !result.problems.is_empty()).then_some(THE_REST);
         note_not_run(folder, not_run.as_slice());
         let save = || {
             verdict::write_derived(folder, FILE, &(serde_json::to_string_pretty(&result)? + "\n"))?;
             overview.save(
-                &Batch::new(self.members.clone(), Vec::from_iter(not_run.map(str::to_owned))),
+                &Batch::new(self.counted_members(), Vec::from_iter(not_run.map(str::to_owned))),
                 folder,
             )?;
             (!self.members.is_empty()).then(|| report::html::write_index(folder)).transpose()
@@ -185,6 +240,26 @@ impl Ended {
             warn!("{error:#}");
         }
         (result, overview)
+    }
+
+    /// Leaves out the runs that showed only that the store can't be simulated.
+    fn counted_members(&self) -> Vec<Member> {
+        let unfit = Vec::from_iter(self.ledger.tally.extra.unfit.iter().map(|run| self.folder_of(*run)));
+        let counts = |it: &&Member| !unfit.contains(&it.folder) || !it.result.failures.is_empty();
+        self.members.iter().filter(counts).cloned().collect()
+    }
+
+    fn simulation(&self) -> Simulation {
+        let Tally { extra, most_own_runs, .. } = &self.ledger.tally;
+        Simulation {
+            runs: extra.runs(),
+            episodes: extra.coverage.episodes,
+            coverage: extra.coverage.clone(),
+            fell_short: extra.fell_short,
+            real_jobs: *most_own_runs,
+            problem: extra.problem.clone().or_else(|| self.settings.cannot_simulate.clone()),
+            run: extra.unfit.first().map(|run| self.folder_of(*run)),
+        }
     }
 
     fn result(&self) -> HuntResult {
@@ -200,7 +275,9 @@ impl Ended {
                 known: found.failure.known.clone().filter(|_| change(found).is_none()),
                 ..found.failure.clone()
             },
-            sightings: found.sightings.clone(),
+            engine: found.engine_of_run,
+            sightings: found.own.sightings.clone(),
+            simulation: (found.extra.runs > 0).then(|| SimulatedFinding::of(found, tally)),
             changed: change(found),
             first_seen_s: found.first_seen.as_secs_f64(),
             run: self.folder_of(found.run),
@@ -211,7 +288,7 @@ impl Ended {
                 .map(|hunt| super::fleet::id_of_run(hunt, found.run.number).to_string()),
             seed: found.run.seed,
             vars: found.vars.clone(),
-            runs: found.runs,
+            runs: found.runs(),
             shrunk: self
                 .shrunk
                 .get(&found.run.number)
@@ -231,7 +308,7 @@ impl Ended {
             verdict,
             verdict_of_new_failures,
             plan: self.plan.clone(),
-            engine: self.engine,
+            engine: self.settings.engine,
             id: self.id.as_ref().map(RunId::to_string),
             build: self.build.clone(),
             against: self.settings.against.as_ref().map(|build| build.name.clone()),
@@ -246,8 +323,8 @@ impl Ended {
             episodes: tally.coverage.episodes,
             min_episodes: self.settings.min_episodes,
             findings,
-            runs_at_speed: tally.runs_at_speed,
-            leads: tally.leads.iter().map(lead).collect(),
+            leads: tally.leads.iter().filter(|lead| !lead.stands).map(lead).collect(),
+            simulation: self.settings.both_engines.then(|| self.simulation()),
             gone,
             confirmation,
             problems,
@@ -259,7 +336,7 @@ impl Ended {
             machines: tally.most_machines,
             seconds: self.ledger.searched_for.unwrap_or_default().as_secs_f64(),
             operations: tally.operations.issued,
-            faults: tally.coverage.faults.values().sum(),
+            faults: tally.coverage.faults.values().chain(tally.extra.coverage.faults.values()).sum(),
         }
     }
 }

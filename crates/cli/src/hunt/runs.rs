@@ -14,6 +14,7 @@ use crate::run::{Finished, Group, Running};
 /// The tag of a run in a [`Group`].
 pub struct Started {
     pub number: u64,
+    pub is_extra: bool,
     cpu: CpuSample,
     /// The kinds of anomaly that the run's plan lists as known.
     known: Vec<String>,
@@ -28,6 +29,7 @@ impl Started {
         (
             Started {
                 number: order.number,
+                is_extra: order.is_extra,
                 cpu: CpuSample::now(),
                 has_scripts: !order.plan.faults.scripts.is_empty(),
                 known: known.map(str::to_owned).collect(),
@@ -91,7 +93,8 @@ impl Finished<Started> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
-            let needs_facts = self.tag.has_scripts || !result.leads.is_empty() || !result.failures.is_empty();
+            let needs_facts =
+                self.tag.has_scripts || result.engine.is_simulated() || !result.failures.is_empty();
             let facts = needs_facts.then(|| RunDir::at(&self.folder).facts().ok()).flatten();
             let mut summary = Box::new(Summary::of(result, facts.as_ref(), seen, is_saturated));
             summary.missed_step = match &facts {

@@ -18,6 +18,7 @@ use super::runner::Runner;
 use crate::exit::usage;
 use crate::flags::variable;
 use crate::folder::{self, publish};
+use crate::nights::PlaceInBatch;
 use crate::output::{Output, say};
 use crate::summary;
 
@@ -70,7 +71,10 @@ async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mu
     let mode = if runner.fleet.is_some() { Mode::Fleet } else { Mode::Local };
     let mut interrupts = Interrupts::catch(mode, None)?;
     note_not_run(folder, variants);
+    let batch_id = RunId::random();
     for variant in variants {
+        let runs_to_follow = variants.len() - runs.len() - 1;
+        runner.options.batch.set(Some(PlaceInBatch { id: batch_id.clone(), runs_to_follow }));
         say!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
         let run_dir = RunDir::at(folder.join(&variant.folder));
         let id = RunId::random();

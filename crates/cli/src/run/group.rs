@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use plan::{Engine, Plan};
 use results::Status;
+use simulated_run::{Inputs, Pinned};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -23,7 +24,7 @@ use verdict::{RunDir, RunResult};
 use super::Fleet;
 use super::interrupts::Interrupts;
 use super::runner::{Options, Runner, require_engine};
-use super::simulated::Examined;
+use super::simulated::{self, Examined};
 use crate::code_coverage::Meter;
 use crate::exit::usage;
 
@@ -35,11 +36,11 @@ const TICK: Duration = Duration::from_millis(100);
 pub struct Group<T> {
     /// Measures the runs that are started from now on.
     pub code_coverage: Option<Arc<Meter>>,
+    pub examined: Rc<Examined>,
     fleet: Option<Fleet>,
     jobs: usize,
     interrupts: Interrupts,
     false_starts: u32,
-    examined: Rc<Examined>,
     running: BTreeMap<RunId, Running<T>>,
     results: FuturesUnordered<LocalBoxFuture<'static, (RunId, Result<RunResult>)>>,
 }
@@ -49,6 +50,7 @@ pub struct Running<T> {
     pub folder: PathBuf,
     status: watch::Receiver<Status>,
     cancel: CancellationToken,
+    give_up: CancellationToken,
     failed_at: Option<Instant>,
 }
 
@@ -139,6 +141,15 @@ impl<T> Group<T> {
         });
     }
 
+    /// Starts a simulated run of other `inputs` with the files that are `pinned`. It gets no replay and no control.
+    pub fn start_pinned(&mut self, pinned: Pinned, inputs: Inputs, folder: PathBuf, tag: T) {
+        self.start_with(inputs.on_failure, folder, tag, async move |id, options, run_dir| {
+            let mut interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
+            simulated::conduct(&pinned.pin_with(inputs, run_dir)?, id, &options, run_dir, &mut interrupts)
+                .await
+        });
+    }
+
     /// As [`start`](Self::start), for a run that the caller makes.
     pub fn start_with(
         &mut self,
@@ -147,18 +158,21 @@ impl<T> Group<T> {
         tag: T,
         make: impl AsyncFnOnce(&RunId, Options, &RunDir) -> Result<RunResult> + 'static,
     ) {
-        let ((progress, status), cancel) = (watch::channel(Status::default()), CancellationToken::new());
+        let (progress, status) = watch::channel(Status::default());
+        let (cancel, give_up) = (CancellationToken::new(), CancellationToken::new());
         let (examined, code_coverage) = (self.examined.clone(), self.code_coverage.clone());
         let options = Options {
+            holds_cluster: false,
             on_failure,
-            metrics: None,
             progress: Some(progress),
             cancel: cancel.clone(),
+            give_up: give_up.clone(),
             examined,
             code_coverage,
+            ..Options::default()
         };
         let (id, run_dir) = (RunId::random(), RunDir::at(&folder));
-        self.running.insert(id.clone(), Running { tag, folder, status, cancel, failed_at: None });
+        self.running.insert(id.clone(), Running { tag, folder, status, cancel, give_up, failed_at: None });
         let run = async move {
             let result = make(&id, options, &run_dir).await;
             (id, result)
@@ -204,5 +218,11 @@ impl<T> Running<T> {
     /// Asks the run to end cleanly.
     pub fn cancel(&self) {
         self.cancel.cancel();
+    }
+
+    /// See [`Options::give_up`].
+    pub fn give_up(&self) {
+        self.give_up.cancel();
+        self.cancel();
     }
 }

@@ -10,6 +10,7 @@ use plan::Plan;
 use sandbox::health::{Monitor, Report};
 use verdict::{Facts, HostProblem, RunDir, RunResult};
 
+use super::hold;
 use super::interrupts::Interrupts;
 use super::runner::Options;
 use super::salvage::{agreed_facts, latest_facts, salvage, save_manifest, seal};
@@ -114,6 +115,21 @@ async fn conduct(
         ending = run_to_end => ending,
         death = local.died() => Ok(Ending::Broken(format!("{death:#}"))),
     };
+    if options.holds_cluster
+        && matches!(ending, Ok(Ending::Done))
+        && !interrupts.has_had_signal
+        && let Some(result) =
+            run_dir.result().ok().filter(|it| it.run_verdict.verdict() != verdict::Verdict::Pass)
+    {
+        if let Err(error) = hold::leave_nodes_alone(&access, id).await {
+            tracing::warn!("the tester may still act on the nodes: {error:#}");
+        }
+        options.say(hold::instructions(id, &result));
+        tokio::select! {
+            () = interrupts.next() => {}
+            _ = local.died() => {}
+        }
+    }
     local.stop().await?;
     std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
 

@@ -38,9 +38,7 @@ impl Metrics {
 }
 
 pub fn add_failures(total: &mut Status, more: &Status) {
-    if !more.is_at_speed {
-        total.violated_keys += more.violated_keys;
-        total.store_failures += more.store_failures;
-    }
+    total.violated_keys += more.violated_keys;
+    total.store_failures += more.store_failures;
     total.cannot_pass = total.cannot_pass.take().or_else(|| more.cannot_pass.clone());
 }

@@ -4,8 +4,10 @@
 //! continues if this process exits. On one machine the run's agent is a child of this process, and everything
 //! ends with it.
 
+mod against;
 mod batch;
 mod group;
+mod hold;
 mod interrupts;
 mod local;
 mod metrics;
@@ -25,11 +27,12 @@ use controller::OnFailure;
 use coordination::RunId;
 use verdict::RunDir;
 
-use self::runner::Runner;
 use crate::ci::{CiFlags, Outcome};
 use crate::claim::{Claim, Purpose};
+use crate::exit::usage;
 use crate::flags::{FetchFlags, FleetFlags, ModeFlags, PlanFlags};
 use crate::folder::new_under_runs;
+use crate::nights;
 use crate::output::Output;
 use crate::summary::announce;
 
@@ -39,7 +42,7 @@ pub use self::local::{PrivateAgent, run_on};
 pub use self::metrics::{Metrics, add_failures};
 pub use self::remote::{Fleet, fetch_ended};
 pub use self::retrieval::Retrieved;
-pub use self::runner::{Options, require_engine};
+pub use self::runner::{Options, Runner};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,6 +55,17 @@ pub struct Arguments {
     // matters. See journal/checking-live.md, journal/shrinking.md and journal/store-failures.md.
     #[arg(long)]
     fail_fast: bool,
+
+    /// End the load at the first failure, and leave the cluster up until Ctrl-C, with commands to enter its nodes.
+    // On, a failed store can be examined as it is. Off because the command then waits for a person. Turn it on at a
+    // terminal, for a failure that recurs. See journal/evidence-of-real-runs.md.
+    #[arg(long)]
+    hold: bool,
+
+    /// Take the failures of an earlier build as known, and list those that are gone. Give the folder of that build's runs
+    /// or hunt or, on a fleet, its --build.
+    #[arg(long, value_name = "BUILD")]
+    against: Option<String>,
 
     #[command(flatten)]
     mode: ModeFlags,
@@ -83,18 +97,32 @@ pub struct Attach {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let Arguments { plan: flags, fail_fast, mode, ci, sweep } = arguments;
+    let Arguments { plan: flags, fail_fast, hold, against, mode, ci, sweep } = arguments;
     let variants = sweep.variants(&flags.file, &flags.overrides())?;
     let plan = match &variants {
         Some(variants) => variants[0].plan.clone(),
         None => flags.load()?,
     };
-    let (fleet, on_failure) = (mode.access()?, if fail_fast { OnFailure::Stop } else { OnFailure::Continue });
+    let fleet = mode.access()?;
+    if hold && (fleet.is_some() || variants.is_some() || plan.engine.is_simulated()) {
+        return Err(usage(
+            "--hold is for one real run on this machine; to look inside a simulated run, use `faultline replay --until`",
+        ));
+    }
+    let on_failure = match (fail_fast, hold) {
+        (true, _) => OnFailure::Stop,
+        (false, true) => OnFailure::ReadBack,
+        (false, false) => OnFailure::Continue,
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let against = against.map(|build| runtime.block_on(against::find(&build, &plan, fleet.as_ref())));
     let runner = Runner {
         fleet,
         corpus: flags.corpus.clone(),
         options: Options {
             on_failure,
+            holds_cluster: hold,
+            against: against.transpose()?,
             code_coverage: flags.meter(),
             metrics: flags.serve_metrics()?,
             ..Options::default()
@@ -103,7 +131,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let folder = flags.out.unwrap_or_else(|| new_under_runs(&plan.name));
     let _claim = Claim::of(&folder, Purpose::Runs)?;
 
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    runtime.block_on(async {
         if let Some(variants) = variants {
             let batch = batch::run(variants, &runner, &folder, output).await?;
             let results: Vec<_> = batch.runs().iter().map(|run| &run.result).collect();
@@ -128,7 +156,12 @@ pub async fn attach(
     if crate::hunt::fleet::is_hunt(&run) {
         return crate::hunt::fleet::attach(&access, &run, (fetch.limit, run_dir.folder()), &ci, output).await;
     }
-    let result = remote::attach(&access, &run, fetch.limit, &run_dir).await?;
+    let gate = nights::saved_gate(&access.team().map_err(usage)?, &run).await.map_err(usage)?;
+    let mut result = remote::attach(&access, &run, fetch.limit, &run_dir).await?;
+    if let Some(gate) = gate.filter(|_| result.against.is_none()) {
+        against::judge(&gate, &mut result, &run_dir);
+    }
+    nights::record_run(&access, &run, &result, &run_dir).await;
     announce(&result, Some(run_dir.folder()), output)?;
     Ok(ci.conclude(&Outcome::of(&result.run.name, &[&result], false, run_dir.folder())).await)
 }

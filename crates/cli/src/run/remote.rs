@@ -1,6 +1,6 @@
 //! A run on a fleet. Once its controllers have started, it needs nothing more from this machine.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use agent::archive::{Archive, UNARCHIVED};
 use agent::{Reservation, Survey};
@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use controller::{RunSpec, Submission, follow_violations};
 use coordination::{Access, Coordinator, RunId};
 use futures::future::OptionFuture;
+use hunt::Gate;
 use plan::Plan;
 use record::Record;
 use tracing::warn;
@@ -20,6 +21,7 @@ use super::runner::Options;
 use super::salvage::{save_manifest, seal};
 use super::watch::{Ending, watch};
 use crate::exit::usage;
+use crate::nights;
 use crate::output::say;
 use crate::version::BUILD;
 
@@ -41,6 +43,7 @@ const FETCH_PAUSE: Duration = Duration::from_secs(5);
 pub async fn run(
     fleet @ Fleet { access, max_wait, .. }: &Fleet,
     plan: Plan,
+    gate: Option<&Gate>,
     id: &RunId,
     options: &Options,
     run_dir: &RunDir,
@@ -62,7 +65,7 @@ pub async fn run(
     };
     let listed = UNARCHIVED.key(id);
     let start = async {
-        access.team()?.put(&listed, &SystemTime::now()).await?;
+        nights::record_submission(&access.team()?, id, &plan, gate, options.batch.take()).await?;
         submission.start(|news| options.say(news)).await
     };
     let (started, was_interrupted) = tokio::select! {
@@ -78,6 +81,7 @@ pub async fn run(
                 let is_forgotten = forget(&run_store, was_interrupted).await;
                 if is_forgotten {
                     team_store.delete(&listed).await.ok();
+                    nights::forget(&team_store, id).await.ok();
                 }
                 is_forgotten
             };
@@ -253,6 +257,7 @@ async fn release(access: &Access, id: &RunId) {
 #[cfg(test)]
 mod tests {
     use std::path::Path;
+    use std::time::SystemTime;
 
     use controller::Mode;
 

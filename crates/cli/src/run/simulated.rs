@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use controller::{Mode, OnFailure, Unfit};
 use coordination::RunId;
+use futures::future::OptionFuture;
 use plan::{Plan, Vars};
 use results::{Phase, Status};
-use simulated_run::{Inputs, Pinned, SupervisorProcess, first_difference};
+use simulated_run::{Inputs, Parent, Pinned, first_difference};
+use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 use verdict::{CheckConfig, Facts, RunDir, RunResult, Verdict};
 
@@ -27,6 +29,7 @@ use crate::version::BUILD;
 /// Within a run's folder. Each is kept only if it did not go as expected.
 const REPLAY_FOLDER: &str = "simulation/replay";
 const CONTROL_FOLDER: &str = "simulation/control";
+const CANCELLATION_GRACE: Duration = Duration::from_secs(3);
 const MIN_CONTROL_LOAD: Duration = Duration::from_secs(60);
 
 /// What the runs of one command need not do again.
@@ -34,14 +37,27 @@ const MIN_CONTROL_LOAD: Duration = Duration::from_secs(60);
 pub struct Examined {
     /// The failures of which a run has been replayed.
     signatures: RefCell<BTreeSet<String>>,
-    /// The variables with which the store has passed a control, each with the length of its load.
-    cleared: RefCell<Vec<(Vars, Duration)>>,
+    controls: RefCell<Vec<PassedControl>>,
+}
+
+struct PassedControl {
+    vars: Vars,
+    load: Duration,
+    idle: Duration,
+    missing_files: BTreeSet<String>,
+}
+
+impl Examined {
+    /// For a command that repeats these failures itself.
+    pub fn skip_replays_of(&self, signatures: impl IntoIterator<Item = String>) {
+        self.signatures.borrow_mut().extend(signatures);
+    }
 }
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
     let interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
-    let inputs = Inputs { build: BUILD.into(), plan, on_failure: options.on_failure, cancelled_at: None };
-    let pinned = inputs.pin(run_dir)?;
+    let inputs = Inputs::new(BUILD, plan, options.on_failure);
+    let pinned = options.parent_of_simulations.pin(inputs, run_dir).await?;
     let Some(meter) = &options.code_coverage else {
         return conduct_and_examine(&pinned, id, options, run_dir, interrupts).await;
     };
@@ -69,6 +85,7 @@ async fn conduct_and_examine(
     let examined = tokio::select! {
         biased;
         () = interrupts.next_signal() => return Ok(result),
+        () = options.give_up.cancelled() => return Ok(result),
         examined = examine(&result, options, run_dir) => examined,
     };
     Ok(examined.inspect_err(|error| warn!("the failure could not be examined: {error:#}")).unwrap_or(result))
@@ -83,19 +100,37 @@ pub async fn conduct(
     interrupts: &mut Interrupts,
 ) -> Result<RunResult> {
     let (plan, began) = (&pinned.inputs.plan, SystemTime::now());
-    let (mut supervisor, mut view) = (SupervisorProcess::start(id, run_dir)?, View::of(plan));
-    let mut is_cancelled = false;
+    let (mut supervisor, mut view) =
+        (options.parent_of_simulations.start(id, pinned, run_dir).await?, View::of(plan));
+    let (mut cancelled_at, mut has_found_anything) = (None, false);
     let ending = loop {
+        // The end of a run is bounded only in virtual time. Nobody waits for that of one among several that has found nothing.
+        let is_dispensable = options.progress.is_some() && !has_found_anything;
+        let overdue = cancelled_at.filter(|_| is_dispensable).map(|at| sleep_until(at + CANCELLATION_GRACE));
         tokio::select! {
             biased;
-            () = interrupts.next() => match std::mem::replace(&mut is_cancelled, true) {
-                false => supervisor.cancel().await,
+            () = options.give_up.cancelled() => match has_found_anything {
                 true => break Err(anyhow::anyhow!("the run was given up")),
+                false => {
+                    supervisor.kill().await;
+                    bail!("the run was given up");
+                }
+            },
+            () = interrupts.next() => match cancelled_at.replace(Instant::now()) {
+                None => supervisor.cancel().await,
+                Some(_) => break Err(anyhow::anyhow!("the run was given up")),
             },
             status = supervisor.next_status() => match status {
-                Ok(Some(status)) => show(status, plan, &mut view, options),
+                Ok(Some(status)) => {
+                    has_found_anything |= status.violated_keys + status.store_failures > 0 || status.has_suspicion;
+                    show(status, plan, &mut view, options);
+                }
                 ended => break ended.map(drop),
             },
+            Some(()) = OptionFuture::from(overdue) => {
+                supervisor.kill().await;
+                bail!("the run was cancelled, and had not ended after {CANCELLATION_GRACE:?}");
+            }
         }
     };
     supervisor.kill().await;
@@ -138,47 +173,74 @@ async fn examine(result: &RunResult, options: &Options, run_dir: &RunDir) -> Res
     if new > 0 {
         options.say("the failure is saved; replaying it");
         let replay = RunDir::at(run_dir.folder().join(REPLAY_FOLDER));
-        let replayed = run_quietly(&pinned, pinned.inputs.clone(), &replay).await?;
+        let replayed =
+            run_under(&options.parent_of_simulations, &pinned, pinned.inputs.clone(), &replay).await?;
         let is_identical = first_difference((run_dir, result), (&replay, &replayed))?.is_none();
         simulation.is_repeatable = Some(is_identical);
         is_identical.then(|| fs::remove_dir_all(replay.folder())).transpose()?;
     }
     if !result.leads.is_empty() {
-        simulation.control = Some(control(&pinned, result, options, run_dir).await?);
+        let (verdict, missing_files) = control(&pinned, result, options, run_dir).await?;
+        (simulation.control, simulation.missing_in_control) = (Some(verdict), missing_files);
     }
     conclude_again(&facts, run_dir)
 }
 
-/// The control has as much load as the run that `failed`, which may have stopped long before its plan's end.
+/// The control has as much load as the run that `failed`, which may have stopped long before its plan's end. Returns
+/// its verdict, and the files that it did without.
 async fn control(
     pinned: &Pinned,
     failed: &RunResult,
     options: &Options,
     run_dir: &RunDir,
-) -> Result<Verdict> {
-    let (mut plan, cleared) = (pinned.inputs.plan.with_scripts(Vec::new()), &options.examined.cleared);
-    let load = Duration::from_secs(failed.load.seconds.ceil() as u64)
-        .max(MIN_CONTROL_LOAD)
-        .min(plan.workload.duration);
+) -> Result<(Verdict, BTreeSet<String>)> {
+    let (mut plan, passed) = (pinned.inputs.plan.without_faults(), &options.examined.controls);
+    let lasted = Duration::from_secs(failed.load.seconds.ceil() as u64);
+    // Time alone may be what the simulator gets wrong, so a control is idle if that run went on into an idle stretch.
+    let idle = if lasted > plan.workload.duration {
+        pinned.inputs.plan.faults.longest_idle()
+    } else {
+        Duration::ZERO
+    };
+    let load = lasted.saturating_sub(idle).max(MIN_CONTROL_LOAD).min(plan.workload.duration);
+    if !idle.is_zero() {
+        let shape = plan::Shaping { idle: Some(idle), idle_after: load / 2, ..plan.workload.shaping() };
+        (plan.workload.shape, plan.workload.vary) = (Some(shape), true);
+    }
     plan.workload.duration = load;
     let vars = plan.vars.clone();
-    if cleared.borrow().iter().any(|(other, longest)| *other == vars && *longest >= load) {
-        return Ok(Verdict::Pass);
+    if let Some(earlier) =
+        passed.borrow().iter().find(|it| it.vars == vars && it.load >= load && it.idle >= idle)
+    {
+        return Ok((Verdict::Pass, earlier.missing_files.clone()));
     }
     options.say("running the store with no faults, to rule the simulator out");
     let control = RunDir::at(run_dir.folder().join(CONTROL_FOLDER));
-    let inputs = Inputs { plan, on_failure: OnFailure::Stop, cancelled_at: None, build: BUILD.into() };
-    let verdict = run_quietly(pinned, inputs, &control).await?.verdict_of_new_failures();
+    let inputs = Inputs::new(BUILD, plan, OnFailure::Stop);
+    let verdict =
+        run_under(&options.parent_of_simulations, pinned, inputs, &control).await?.verdict_of_new_failures();
+    let missing_files = control.facts()?.simulation.unwrap_or_default().missing_files;
     if verdict == Verdict::Pass {
-        cleared.borrow_mut().push((vars, load));
+        passed.borrow_mut().push(PassedControl { vars, load, idle, missing_files: missing_files.clone() });
         fs::remove_dir_all(control.folder())?;
     }
-    Ok(verdict)
+    Ok((verdict, missing_files))
+}
+
+/// The inputs of a run that is to be made again, whose folder may have come from anywhere.
+pub fn load_pinned(run_dir: &RunDir) -> Result<Pinned> {
+    let pinned = Pinned::load(run_dir).and_then(|pinned| pinned.check().map(|()| pinned)).map_err(usage)?;
+    simulated_run::installed_programs().map(|_| pinned).map_err(usage)
 }
 
 /// A run of other `inputs`, with the files that are `pinned`.
 pub async fn run_quietly(pinned: &Pinned, inputs: Inputs, run_dir: &RunDir) -> Result<RunResult> {
-    let quiet = Options { progress: Some(Default::default()), ..Options::default() };
+    run_under(&Parent::ThisProcess, pinned, inputs, run_dir).await
+}
+
+async fn run_under(parent: &Parent, pinned: &Pinned, inputs: Inputs, run_dir: &RunDir) -> Result<RunResult> {
+    let (progress, parent_of_simulations) = (Some(Default::default()), parent.clone());
+    let quiet = Options { progress, parent_of_simulations, ..Options::default() };
     let (pinned, mut interrupts) = (pinned.pin_with(inputs, run_dir)?, Interrupts::catch(Mode::Local, None)?);
     conduct(&pinned, &RunId::random(), &quiet, run_dir, &mut interrupts).await
 }
@@ -188,8 +250,10 @@ pub fn with_control_of(original: &RunDir, result: RunResult, replay: &RunDir) ->
     if result.leads.is_empty() {
         return Ok(result);
     }
-    let (control, mut facts) = (original.facts()?.simulation.and_then(|it| it.control), replay.facts()?);
-    facts.simulation.iter_mut().for_each(|simulation| simulation.control = control);
+    let (original, mut facts) = (original.facts()?.simulation.unwrap_or_default(), replay.facts()?);
+    if let Some(own) = &mut facts.simulation {
+        (own.control, own.missing_in_control) = (original.control, original.missing_in_control);
+    }
     conclude_again(&facts, replay)
 }
 

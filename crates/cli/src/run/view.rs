@@ -43,7 +43,7 @@ impl View {
         let panel = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         View {
             panel,
-            planned: plan.workload.duration + plan.workload.idle_time(),
+            planned: plan.workload.duration + plan.idle_time(),
             recent: VecDeque::new(),
             printed: None,
             cannot_pass: None,
@@ -234,10 +234,6 @@ impl Frame<'_> {
     }
 
     fn violations(&self) -> String {
-        if self.status.is_at_speed {
-            let has_none = self.status.violated_keys + self.status.store_failures == 0;
-            return if has_none { "no lead so far" } else { "has a lead" }.to_owned();
-        }
         let violations = match self.status.violated_keys {
             0 => "no violation so far".to_owned(),
             keys => format!("{} violated", count(keys, "key")),

@@ -83,7 +83,7 @@ async fn show_progress(
         }
         // A violation is committed at once, but a status counts it only when it is saved.
         if awaits_violation && (status.violated_keys > 0 || status.phase == Phase::Done) {
-            awaits_violation = !show_first_violation(store, plan, &view.notices()).await?;
+            awaits_violation = !show_first_violation(store, &view.notices()).await?;
         }
         if status.phase == Phase::Done {
             // A run that fails fast may end before any other status has said why.
@@ -100,16 +100,11 @@ async fn show_progress(
 }
 
 /// Returns whether the present segment has one.
-async fn show_first_violation(
-    store: &Coordinator,
-    plan: &Plan,
-    notices: &Notices,
-) -> Result<bool, coordination::Error> {
+async fn show_first_violation(store: &Coordinator, notices: &Notices) -> Result<bool, coordination::Error> {
     let Some(violation) = Confirmed::merge(store.list(&Confirmed::ALL).await?).into_iter().next() else {
         return Ok(false);
     };
-    let what = if plan.store.is_at_speed() { "lead" } else { "violation" };
-    notices.say(&format!("{what}: {} on {}. {}", violation.kind, violation.key, violation.explanation));
+    notices.say(&format!("violation: {} on {}. {}", violation.kind, violation.key, violation.explanation));
     Ok(true)
 }
 

@@ -4,19 +4,66 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use plan::Plan;
+use shrink::Best;
+
+use super::Shrunk;
 
 /// How each plan that shrinking writes begins.
 pub const HEADER: &str = "# Failed with ";
 const FRESH: &str = " runs.";
 const OF_THE_SEARCH: &str = " runs of the search.";
 
-/// The fields are as in [`Shrunk`](super::Shrunk).
+/// The fields are as in [`Shrunk`].
 #[derive(Debug, PartialEq)]
 pub struct Heading {
     pub signatures: Vec<String>,
     pub reproduced: usize,
     pub tries: usize,
     pub fresh: bool,
+}
+
+pub struct PlanFile<'a> {
+    pub path: &'a Path,
+    /// The last plan that was written, with its text. Finding the fields that a text can leave out takes a hundred parses, and no
+    /// run is started meanwhile.
+    last: Option<(Plan, String)>,
+}
+
+impl PlanFile<'_> {
+    pub fn at(path: &Path) -> PlanFile<'_> {
+        PlanFile { path, last: None }
+    }
+
+    /// Writes the `best` plan, and returns `shrunk` with it. It names a seed only if it is to fail every time.
+    pub(super) fn write(&mut self, best: Best, shrunk: Shrunk) -> Result<Shrunk> {
+        let Best { plan, steps, reproduced, tries, fresh } = best;
+        let body = match self.last.take().filter(|(last, _)| last == plan) {
+            Some((_, body)) => body,
+            None => plan.to_concise_toml()?,
+        };
+        let (seed, variation) = (plan.engine.is_simulated().then_some(plan.seed), plan.variation);
+        let heading = Heading { signatures: shrunk.signatures.clone(), reproduced, tries, fresh }.line();
+        let text =
+            format!("{heading}\n\n{}{body}", seed.map(|seed| format!("seed = {seed}\n")).unwrap_or_default());
+        self.last = Some((plan.clone(), body));
+
+        let path = std::path::absolute(self.path)?;
+        let (folder, name) = path.parent().zip(path.file_name()).context("--out names no file")?;
+        verdict::write_derived(folder, &name.to_string_lossy(), &text)?;
+        plan.store.link_shipped_for(&path)?;
+        let kinds = plan.faults.planned_kinds().iter().map(|kind| kind.name().to_owned()).collect();
+        Ok(Shrunk {
+            plan: Some(self.path.to_owned()),
+            steps,
+            kinds,
+            reproduced,
+            tries,
+            fresh,
+            seed,
+            variation,
+            ..shrunk
+        })
+    }
 }
 
 impl Heading {
@@ -32,15 +79,6 @@ impl Heading {
         let heading =
             Heading { signatures, reproduced: reproduced?, tries: tries?, fresh: line.ends_with(FRESH) };
         (reproduced <= tries).then_some(heading)
-    }
-
-    /// Writes `plan` under this heading.
-    pub fn write(&self, plan: &Plan, out: &Path) -> Result<()> {
-        let path = std::path::absolute(out)?;
-        let (folder, name) = path.parent().zip(path.file_name()).context("--out names no file")?;
-        let text = format!("{}\n\n{}", self.line(), plan.to_concise_toml()?);
-        verdict::write_derived(folder, &name.to_string_lossy(), &text)?;
-        Ok(plan.store.link_shipped_for(&path)?)
     }
 
     fn line(&self) -> String {

@@ -22,19 +22,24 @@ const WIDTH: usize = 100;
 const DIM: Style = Style::new().dimmed();
 const BOLD: Style = Style::new().bold();
 
-/// `details` are further rows for the table under the headline, each a label and its text.
+/// The headline and the table under it. `details` are further rows, each a label and its text.
+pub fn table(run_verdict: &RunVerdict, details: &[(&str, String)]) -> String {
+    let color = color(run_verdict.verdict());
+    let mut lines = vec![format!("{color}{}{color:#}", run_verdict.headline().to_uppercase())];
+    lines.extend(run_verdict.reasons().iter().map(|reason| row(&reason.verdict.to_string(), &reason.why)));
+    lines.push(row("checked", &run_verdict.totals()));
+    lines.extend(details.iter().map(|(label, text)| row(label, text)));
+    lines.join("\n")
+}
+
+/// The [`table`], and then the evidence and the notes.
 pub fn render(
     run_verdict: &RunVerdict,
     header: &Header,
     details: &[(&str, String)],
     failures: &[StoreFailure],
 ) -> String {
-    let color = color(run_verdict.verdict());
-    let mut lines = vec![format!("{color}{}{color:#}", run_verdict.headline().to_uppercase())];
-    lines.extend(run_verdict.reasons().iter().map(|reason| row(&reason.verdict.to_string(), &reason.why)));
-    lines.push(row("checked", &run_verdict.totals()));
-    lines.extend(details.iter().map(|(label, text)| row(label, text)));
-
+    let mut lines = vec![table(run_verdict, details)];
     let shown = exemplars(run_verdict.all_violations().collect());
     lines.extend(shown.iter().map(|violation| describe(violation, header)));
     let shown_keys: BTreeSet<&str> = shown.iter().map(|violation| violation.key.as_str()).collect();
@@ -121,12 +126,15 @@ fn describe(violation: &Violation, header: &Header) -> String {
 fn describe_failure(failure: &StoreFailure) -> String {
     let (kind, nodes) = (failure.kind, failure.nodes.join(" "));
     let mut text = format!("\n{BOLD}{kind} of {nodes}, {}{BOLD:#}", failure.context());
+    if let Some(line) = &failure.first_fatal_line {
+        text += &format!("\n  The first fatal line, of {}", line.replace(char::is_control, " "));
+    }
     for line in &failure.log {
         text += &format!("\n  {DIM}{}{DIM:#}", line.replace(char::is_control, " "));
     }
-    if !failure.disks.is_empty() {
-        text +=
-            &format!("\n{}", paragraph(&format!("Kept in the run's folder: {}", failure.disks.join(" "))));
+    let kept = [&failure.disks[..], &failure.stacks].concat();
+    if !kept.is_empty() {
+        text += &format!("\n{}", paragraph(&format!("Kept in the run's folder: {}", kept.join(" "))));
     }
     text
 }

@@ -6,10 +6,12 @@ use std::process::ExitCode;
 
 use history::{Skew, count, thousands};
 use results::incidents::Incident;
-use verdict::RunResult;
+use verdict::{Against, Failure, Gone, RunResult};
 
 use crate::folder::publish;
+use crate::hunt::percent;
 use crate::output::Output;
+use crate::replay::command_to_look;
 use crate::status_line::clock;
 
 const MAX_OF_A_LABEL: usize = 3;
@@ -19,6 +21,9 @@ const LONGEST_ERROR: usize = 150;
 pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
     let page = folder.and_then(|folder| publish(result, folder));
     let mut rows = details(result, folder);
+    rows.extend(
+        folder.and_then(|folder| command_to_look(result, folder)).map(|command| ("to look", command)),
+    );
     rows.extend(page.map(|page| ("report", page.display().to_string())));
     let text = || super::render(&result.run_verdict, &result.header(), &rows, &result.store_failures);
     output.print(result, text)?;
@@ -61,15 +66,31 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         lost.map(|lost| ("lost", format!("at least {}", count(lost, result.run.model.unit_of_loss())))),
     );
     rows.extend(result.failures.iter().map(|failure| ("failure", failure.label())));
+    rows.extend(result.against.iter().flat_map(|against| comparison(against, &result.failures)));
     let leads = result.leads.iter().map(|lead| &lead.failure);
     rows.extend(leads.map(|lead| ("lead", format!("{}: {}", lead.label(), lead.example))));
     rows.extend(result.trace.iter().map(|trace| match result.repeatable {
         Some(true) => ("trace", format!("{trace}, which a replay has repeated")),
         _ => ("trace", trace.clone()),
     }));
+    rows.extend(result.run.build.clone().map(|build| ("build", build)));
     rows.push(("seed", result.run.seed.to_string()));
     rows.extend(result.run.describe_vars().map(|vars| ("variables", vars)));
     rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));
+    rows
+}
+
+fn comparison(
+    Against { build, changed, gone, .. }: &Against,
+    failures: &[Failure],
+) -> Vec<(&'static str, String)> {
+    let new = failures.iter().filter(|failure| failure.known.is_none()).count();
+    let mut rows =
+        vec![("against", format!("{build}: {new} new, {} known, {} gone", failures.len() - new, gone.len()))];
+    rows.extend(changed.iter().map(|(signature, why)| ("changed", format!("{signature}: {why}"))));
+    rows.extend(gone.iter().map(|Gone { signature, confidence, .. }| {
+        ("gone", format!("{signature}, with {} confidence that it has become rarer", percent(*confidence)))
+    }));
     rows
 }
 

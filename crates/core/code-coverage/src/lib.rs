@@ -6,10 +6,13 @@
 
 mod blocks;
 mod coverage;
+mod functions;
 mod go;
+mod inlined;
 mod lcov;
 mod map;
 mod native;
 
 pub use coverage::{Coverage, FunctionReach, Reach, SavedCoverage, Tally};
-pub use map::{Block, CodeMap, Function, Line, is_elf};
+pub use functions::{Functions, Place, inlined_copies};
+pub use map::{Block, CodeMap, Function, Line, is_elf, is_go};

@@ -78,14 +78,28 @@ pub fn is_elf(start: &[u8]) -> bool {
     start.starts_with(&object::elf::ELFMAG)
 }
 
-impl CodeMap {
-    /// Takes any bytes.
-    pub fn of(program: &[u8]) -> Result<CodeMap> {
+pub fn is_go(program: &[u8]) -> bool {
+    object::File::parse(program).is_ok_and(|file| go_table(&file).is_some())
+}
+
+fn go_table<'a, 'file>(file: &'file object::File<'a>) -> Option<object::Section<'a, 'file>> {
+    [".gopclntab", ".data.rel.ro.gopclntab"].iter().find_map(|it| file.section_by_name(it))
+}
+
+/// A program's functions, in the order of their addresses, and the source files that their lines refer to.
+pub(crate) struct Symbols<'a> {
+    pub file: object::File<'a>,
+    pub symbols: Vec<Symbol>,
+    pub files: Vec<String>,
+    pub is_go: bool,
+}
+
+impl Symbols<'_> {
+    pub fn of(program: &[u8]) -> Result<Symbols<'_>> {
         let file = object::File::parse(program).context("the file is not valid ELF")?;
         ensure!(file.architecture() == Architecture::X86_64, "the file is not an x86-64 program");
         let mut files = Files::default();
-        let go_table =
-            [".gopclntab", ".data.rel.ro.gopclntab"].iter().find_map(|it| file.section_by_name(it));
+        let go_table = go_table(&file);
         let mut symbols = match &go_table {
             Some(table) => go::symbols(&file, table.data()?, &mut files)?,
             None => native::symbols(&file, &mut files)?,
@@ -93,7 +107,15 @@ impl CodeMap {
         symbols.sort_by_key(|symbol| symbol.addresses.start);
         // Several names can share their code.
         symbols.dedup_by(|later, earlier| later.addresses.start < earlier.addresses.end);
+        let is_go = go_table.is_some();
+        Ok(Symbols { file, symbols, files: files.into_paths(), is_go })
+    }
+}
 
+impl CodeMap {
+    /// Takes any bytes.
+    pub fn of(program: &[u8]) -> Result<CodeMap> {
+        let Symbols { file, symbols, files, is_go } = Symbols::of(program)?;
         let entries: HashSet<u64> = symbols.iter().map(|symbol| symbol.addresses.start).collect();
         let texts = Vec::from_iter(file.sections().filter(|section| section.kind() == SectionKind::Text));
         let (mut map, mut calls, mut stray_calls) = (CodeMap::default(), 0, 0);
@@ -117,11 +139,11 @@ impl CodeMap {
         }
         // Go's table counts from an address that a stripped program may not give, and a wrong one would misplace every probe.
         ensure!(
-            go_table.is_none() || stray_calls <= calls / 10,
+            !is_go || stray_calls <= calls / 10,
             "the program's table of functions does not fit its code; build it with its symbols"
         );
         ensure!(!map.blocks.is_empty(), "the program lists no function of its own");
-        Ok(CodeMap { files: files.into_paths(), ..map })
+        Ok(CodeMap { files, ..map })
     }
 
     /// The first line that the function's code has.
@@ -131,7 +153,7 @@ impl CodeMap {
 }
 
 /// The offset in the file of the code at these addresses, and that code.
-fn code_at<'a>(text: &object::Section<'a, '_>, addresses: &Range<u64>) -> Option<(u64, &'a [u8])> {
+pub(crate) fn code_at<'a>(text: &object::Section<'a, '_>, addresses: &Range<u64>) -> Option<(u64, &'a [u8])> {
     let (start, end) =
         (addresses.start.checked_sub(text.address())?, addresses.end.checked_sub(text.address())?);
     let code = text.data().ok()?.get(start as usize..end as usize)?;

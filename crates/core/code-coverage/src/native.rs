@@ -12,12 +12,16 @@ use crate::map::{Files, Symbol};
 
 const RUST_STANDARD: [&str; 5] = ["core", "alloc", "std", "compiler_builtins", "__rustc"];
 
-pub fn symbols(file: &object::File, files: &mut Files) -> Result<Vec<Symbol>> {
+pub fn dwarf_of<'a>(file: &object::File<'a>) -> Result<DwarfSections<Cow<'a, [u8]>>> {
     let section = |id: gimli::SectionId| match file.section_by_name(id.name()) {
         Some(section) => section.uncompressed_data(),
         None => Ok(Cow::default()),
     };
-    let sections = DwarfSections::load(section).context("the program's DWARF can't be read")?;
+    DwarfSections::load(section).context("the program's DWARF can't be read")
+}
+
+pub fn symbols(file: &object::File, files: &mut Files) -> Result<Vec<Symbol>> {
+    let sections = dwarf_of(file)?;
     let dwarf = sections.borrow(|bytes| EndianSlice::new(bytes, LittleEndian));
     let dwarf = addr2line::Context::from_dwarf(dwarf).context("the program's DWARF is damaged")?;
 

@@ -5,7 +5,7 @@ mod checks;
 use std::process::Command;
 use std::sync::Arc;
 
-use code_coverage::{CodeMap, Coverage, Reach, SavedCoverage, Tally};
+use code_coverage::{CodeMap, Coverage, Functions, Reach, SavedCoverage, Tally, inlined_copies};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -140,4 +140,30 @@ fn runs_add_up_in_a_corpus_until_the_build_changes() {
     let mut rebuilt = run("b", [calm, never, never, never]);
     rebuilt.exchange_with(&mut saved);
     assert_eq!(blocks(&rebuilt).reached, 1);
+}
+
+#[test]
+fn a_function_is_found_by_the_end_of_its_name_and_in_each_caller_that_has_inlined_it() {
+    let c = "static inline int twice(volatile int *number) { return *number *= 2; }
+        int first(volatile int *number) { return twice(number) + 1; }
+        int main(int count, char **words) { return twice(&count); }";
+    let rust = "mod log { #[inline(always)] pub fn twice(number: usize) -> usize { std::hint::black_box(number) * 2 } }
+        #[inline(never)] fn first(number: usize) -> usize { log::twice(number) + 1 }
+        fn main() { std::process::exit(first(log::twice(std::env::args().count())) as i32) }";
+    let go = "package main\nimport \"os\"\nvar total int\nfunc twice(number int) { total += 2 * number }
+        //go:noinline\nfunc first(number int) { twice(number) }\nfunc main() { twice(len(os.Args)); first(3); os.Exit(total) }";
+    for (file, source, command, name) in [
+        ("store.c", c, &["cc", "-g", "-O1", "-fno-inline-functions"][..], "twice"),
+        ("store.rs", rust, &["rustc", "-O", "-Cdebuginfo=limited"], "log::twice"),
+        ("store.go", go, &["go", "build"], "main.twice"),
+    ] {
+        let program = build(file, source, command);
+        let (functions, copies) = (Functions::of(&program).unwrap(), inlined_copies(&program, name).unwrap());
+        let callers = copies.iter().map(|(offset, _)| functions.place_of(*offset).unwrap().function);
+        let mut callers = Vec::from_iter(callers.map(|name| name.rsplit([':', '.']).next().unwrap()));
+        callers.sort();
+        assert_eq!(callers, ["first", "main"], "{file}");
+        let first = name.replace("log::", "store::").replace("twice", "first");
+        assert_eq!(functions.entries_of(&first).len(), 1, "{file}");
+    }
 }

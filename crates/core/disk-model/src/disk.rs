@@ -108,6 +108,11 @@ impl<S: Storage, N: Node> Disk<S, N> {
         }
     }
 
+    /// Draws the times of later syncs from another `seed`.
+    pub fn reseed(&mut self, seed: u64) {
+        self.random = ChaCha8Rng::seed_from_u64(seed);
+    }
+
     /// Numbers a newly opened file, so that it is told once of each later failed sync.
     pub fn open(&mut self) -> Handle {
         self.handles.open()

@@ -53,6 +53,10 @@ pub enum Action {
     SetCpuShare {
         percent: u8,
     },
+    /// Stalls single threads of a simulated store for up to so long each, across restarts too. 0 heals.
+    StallThreads {
+        longest: std::time::Duration,
+    },
     /// Sets the wall clock, which stays set across restarts. Only a running store can confirm it.
     SetClock(Clock),
     /// Makes the monotonic clock run this much fast, or slow if negative, across restarts too. The clock

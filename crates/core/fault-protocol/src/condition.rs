@@ -16,6 +16,8 @@ pub enum Condition {
     Paused,
     /// The store was seen stopped at the end of the last of the stops that limit its [share](crate::Action::SetCpuShare).
     CpuStarved,
+    /// A thread of the store has [stalled](crate::Action::StallThreads) since that was last injected, even if it has been healed since.
+    ThreadStalled,
     /// The store has been observed reading this clock, and none of its processes has escaped the shim.
     Clock(Clock),
     /// As `Clock`, for the rate of the monotonic clock.

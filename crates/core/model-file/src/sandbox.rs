@@ -4,8 +4,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use history::TimeLimit;
 use mlua::chunk::ChunkMode;
 use mlua::{
     FromLuaMulti, Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, MultiValue, StdLib, Table, Value,
@@ -36,7 +37,7 @@ pub struct Sandbox {
 #[derive(Default)]
 struct Call {
     instructions: Cell<u32>,
-    first_hook: Cell<Option<Instant>>,
+    time_limit: Cell<Option<TimeLimit>>,
     /// For each `choose` in turn, the option to take and how many there are.
     choices: RefCell<Vec<(u32, u32)>>,
     /// How many of them have been made. `None` where `choose` is not allowed.
@@ -136,16 +137,16 @@ fn limit_to_lists(lua: &Lua, name: &'static str) -> mlua::Result<()> {
 impl Call {
     fn begin(&self) {
         self.instructions.set(0);
-        self.first_hook.set(None);
+        self.time_limit.set(None);
     }
 
     fn count_instructions(&self, lua: &Lua) -> mlua::Result<VmState> {
         self.instructions.set(self.instructions.get() + INSTRUCTIONS_PER_HOOK);
-        let began = self.first_hook.get().unwrap_or_else(Instant::now);
-        self.first_hook.set(Some(began));
+        let time_limit = self.time_limit.get().unwrap_or_else(|| TimeLimit::after(MAX_TIME));
+        self.time_limit.set(Some(time_limit));
         let limit = match self.instructions.get() {
             MAX_INSTRUCTIONS.. => "2 million instructions",
-            _ if began.elapsed() > MAX_TIME => "10 s",
+            _ if time_limit.is_reached() => "10 s",
             _ => return Ok(VmState::Continue),
         };
         // An error from a hook has no traceback.

@@ -48,6 +48,7 @@ impl Hold {
             | Action::InjectDiskFault(_)
             | Action::HealDiskFault(_)
             | Action::ResetConnections(_)
+            | Action::StallThreads { .. }
             | Action::StopResets => false,
             Action::Disarm { id } => self.triggers.remove(id) && self.triggers.is_empty(),
             _ => true,

@@ -6,7 +6,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{FaultKind, NodeGroup, Store, Template};
+use crate::{CommandTemplate, FaultKind, NodeGroup, Store};
 
 pub const ADD_MEMBER: &str = "add-member";
 pub const REMOVE_MEMBER: &str = "remove-member";
@@ -21,9 +21,9 @@ const UPGRADE: &str = "upgrade";
 #[serde(default, deny_unknown_fields)]
 pub struct ActionCommands {
     /// The command, which must be safe to repeat. Without it, the adapter performs the action.
-    pub run: Vec<Template>,
+    pub run: CommandTemplate,
     /// Exits with 0 only if the action took effect. `{{ output }}` is what `run` printed.
-    pub probe: Vec<Template>,
+    pub probe: CommandTemplate,
     /// Whether both commands run inside the node. By default they run on the clients' network.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub inside: bool,

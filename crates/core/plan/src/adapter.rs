@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 pub enum Adapter {
     /// Faultline's own reference store.
     Refstore {
-        /// Whether a driver's requests to a node share one connection, on which replies come in any order.
-        // On, one machine passed at 400,000 op/s and not 248,000. Off because a store needs the TAGGED command for it, and
-        // most real clients have a connection each. Turn it on if packets limit the rate. See journal/shared-connections.md.
+        /// Whether a driver's requests to a node share one connection, on which replies come in any order. By default they do
+        /// if a driver has 128 workers or more, and the store has the `TAGGED` command.
+        // Fewer workers seldom have two requests for one packet. See journal/shared-connections.md.
         #[serde(default)]
-        multiplex: bool,
+        multiplex: Option<bool>,
     },
     /// etcd, over gRPC.
     Etcd {

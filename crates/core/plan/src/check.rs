@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::{Checked, require};
-use crate::{Plan, PlanError, Template, Topology};
+use crate::{CommandTemplate, Plan, PlanError, Topology};
 
 const LONGEST: Duration = Duration::from_secs(3600);
 
@@ -18,7 +18,7 @@ const LONGEST: Duration = Duration::from_secs(3600);
 #[serde(deny_unknown_fields)]
 pub struct Check {
     /// Exits with 0 if the cluster is correct. Its `node` is the first that serves clients.
-    pub run: Vec<Template>,
+    pub run: CommandTemplate,
     /// Only in the stored plans of earlier versions, whose runs read a sample of the saved keys in place of a command.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schemars(extend("readOnly" = true))]

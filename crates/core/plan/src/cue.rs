@@ -64,6 +64,8 @@ pub enum Occurrence {
     Write,
     /// The adapter finds the store ready, as it must after each heal.
     Ready,
+    /// The clients send nothing until `within` has passed, and the load is longer by as much. Faults stay in force meanwhile.
+    Idle,
     /// One of the nodes makes its `nth` file operation, log line or `start` that matches one of the patterns.
     Node {
         nodes: Names,
@@ -133,7 +135,7 @@ impl Occurrence {
     pub fn nodes(&self) -> Option<&Names> {
         match self {
             Self::LeaderAmong(nodes) | Self::LeaderOutside(nodes) | Self::Node { nodes, .. } => Some(nodes),
-            Self::Write | Self::Ready | Self::LeaderChange | Self::PlacementChange => None,
+            Self::Write | Self::Ready | Self::Idle | Self::LeaderChange | Self::PlacementChange => None,
         }
     }
 

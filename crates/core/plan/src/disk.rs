@@ -76,6 +76,13 @@ impl Plan {
         plan
     }
 
+    /// The same plan on the same disk, with no fault even in its first start.
+    pub fn without_faults(&self) -> Plan {
+        let mut plan = self.with_scripts(Vec::new());
+        plan.faults.first_start = None;
+        plan
+    }
+
     /// Whether the plan needs a disk only for power loss and names none, so that ext4 can be used where there
     /// is no FUSE.
     pub fn either_disk_will_do(&self) -> bool {

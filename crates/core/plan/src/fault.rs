@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::units::written_as_text;
 use crate::{FaultKind, Offset};
 
+pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(60);
+
 /// A fault that is injected, holds for a while, and is healed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
@@ -99,7 +101,7 @@ pub enum Fault<Nodes> {
     DiskFull {
         nodes: Nodes,
         #[serde(default, serialize_with = "crate::units::exact_size")]
-        #[schemars(with = "String")]
+        #[schemars(with = "crate::schema::Size")]
         free: ByteSize,
     },
     /// One of the store's operator actions is carried out for each node in turn.
@@ -133,6 +135,13 @@ pub enum Fault<Nodes> {
         nodes: Nodes,
         #[serde(default)]
         misdirected: bool,
+    },
+    /// Single threads stand still at locks and at calls, each for up to this long, while the others run. Only in a simulation.
+    ThreadStall {
+        nodes: Nodes,
+        #[serde(with = "humantime_serde")]
+        #[schemars(with = "String")]
+        by: Duration,
     },
 }
 
@@ -243,6 +252,7 @@ impl<Nodes> Fault<Nodes> {
             Fault::HalfOpen(_) => FaultKind::HalfOpen,
             Fault::CpuStarvation { .. } => FaultKind::CpuStarvation,
             Fault::LostWrite { .. } => FaultKind::LostWrite,
+            Fault::ThreadStall { .. } => FaultKind::ThreadStall,
         }
     }
 
@@ -270,6 +280,7 @@ impl<Nodes> Fault<Nodes> {
             | Fault::ClockRate { nodes, .. }
             | Fault::CpuStarvation { nodes, .. }
             | Fault::LostWrite { nodes, .. }
+            | Fault::ThreadStall { nodes, .. }
             | Fault::BitFlip { nodes, .. }
             | Fault::Truncate { nodes, .. } => vec![nodes],
         }
@@ -305,6 +316,7 @@ impl<Nodes> Fault<Nodes> {
             Fault::LostWrite { ref nodes, misdirected } => {
                 Fault::LostWrite { nodes: rename(nodes), misdirected }
             }
+            Fault::ThreadStall { ref nodes, by } => Fault::ThreadStall { nodes: rename(nodes), by },
             Fault::Wipe(ref nodes) => Fault::Wipe(rename(nodes)),
             Fault::BitFlip { ref nodes, bits, ref files } => {
                 Fault::BitFlip { nodes: rename(nodes), bits, files: files.clone() }

@@ -103,6 +103,9 @@ impl Fault<BTreeSet<NodeId>> {
             Fault::CpuStarvation { percent, .. } if !(1..=50).contains(percent) => {
                 Some("give 1 to 50 percent")
             }
+            Fault::ThreadStall { by, .. } if by.as_millis() == 0 || *by > crate::fault::LONGEST_STALL => {
+                Some("give 1ms to 1m")
+            }
             Fault::ClockRate { percent: 0, .. } => Some("give a percent other than 0"),
             Fault::Truncate { bytes: 0, .. } => Some("give at least 1 byte"),
             Fault::CrashPoint { at, .. } if at.is_empty() => Some("give at least one pattern in `at`"),

@@ -31,6 +31,13 @@ pub struct Faults {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub absence: Option<Duration>,
+    /// Once in each two minutes of load, the search leaves the store idle for this long, perhaps with a node away. A simulated hunt
+    /// draws it for some runs, unless it is set.
+    // Set, timers of minutes expire in a short run. Unset in a single run, where the stretch would be most of its time.
+    // Set it to repeat what a hunt does, or to "0s" to keep a hunt from it. See journal/idle-stretches.md.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub idle: Option<Duration>,
     /// `kill` or `power-loss`: the worst crash that the store survives in the middle of its first start. Each run then has one.
     // On, a run reaches the code that creates a store's files and identity. Off because many stores expect an operator to
     // clear a half-made data directory. Set it if the store claims to come up by itself. See journal/first-start.md.
@@ -107,7 +114,7 @@ pub struct Tuning {
     pub targets: Option<Vec<Target>>,
     /// Replaces `hold` for this kind.
     pub hold: Option<Between>,
-    /// The size of a clock jump or strobe (by default `"500ms..5m"`), a delay (`"10ms..300ms"`, at most 2 s) or a slow sync.
+    /// The size of a clock jump or strobe (by default `"500ms..5m"`), a delay (`"10ms..300ms"`, at most 2 s), a slow sync or a stall.
     pub by: Option<Between>,
 }
 
@@ -171,6 +178,7 @@ impl Default for Faults {
             hold: Between::millis(1000, 4000),
             quiet: Between::millis(0, 0),
             absence: None,
+            idle: None,
             first_start: None,
             overlap: 0.0,
             shapes: None,
@@ -183,6 +191,9 @@ impl Default for Faults {
 }
 
 impl Faults {
+    /// The search has one `idle` stretch in so much load.
+    pub const IDLE_PERIOD: Duration = Duration::from_secs(120);
+
     /// Every kind that the run must confirm, whether drawn or scripted.
     pub fn planned_kinds(&self) -> BTreeSet<FaultKind> {
         let scripted = self.scripts.iter().flat_map(|script| &script.steps).map(|step| step.fault.kind());
@@ -238,6 +249,10 @@ impl Faults {
             && (shapes.is_empty() || shapes.contains(&Shape::Isolate))
     }
 
+    pub fn has_default_hold(&self) -> bool {
+        self.hold == Faults::default().hold
+    }
+
     pub fn hold_of(&self, kind: FaultKind) -> Between {
         self.tuned_hold(kind).unwrap_or(self.hold)
     }
@@ -248,6 +263,11 @@ impl Faults {
 
     pub fn tuned_size(&self, kind: FaultKind) -> Option<Between> {
         self.tune.get(&kind)?.by
+    }
+
+    /// The most that one episode has the load idle.
+    pub fn longest_idle(&self) -> Duration {
+        self.scripts.iter().map(Script::idle_time).chain(self.idle).max().unwrap_or_default()
     }
 
     /// The shortest load that has room for each script and each kind once, between quiet periods.

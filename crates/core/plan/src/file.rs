@@ -20,10 +20,10 @@ pub struct Overrides {
     pub seed: Option<u64>,
     pub duration: Option<Duration>,
     pub rate: Option<u32>,
-    pub speed: Option<u8>,
     pub engine: Option<Engine>,
     /// Each `--var`'s name and value.
     pub vars: Vec<(String, String)>,
+    pub build: Option<String>,
 }
 
 impl Plan {
@@ -97,6 +97,9 @@ impl Plan {
             substituted,
             ..Plan::deserialize(filled.into_deserializer()).map_err(malformed)?
         };
+        if std::mem::replace(&mut plan.build, overrides.build.clone()).is_some() {
+            return Err(locate(PlanError::at("build", "a plan does not name its build; give --build")));
+        }
         if plan.store.nodes == 0 {
             plan.store.nodes = plan.store.members_in_groups();
         }
@@ -106,14 +109,14 @@ impl Plan {
         }
         plan.faults.kinds.leave_out(|kind| plan.store.objection_to(kind));
         plan.faults.kinds.leave_out_implied();
+        plan.fit_scripts_to_engine();
         plan.expand_locations().and_then(|()| rules::check(&plan)).map_err(locate)?;
         Ok(plan)
     }
 
     /// The plan as a file that stands alone, with its seed and overrides written in.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
-        let mut saved = self.clone();
-        saved.convert_to_store_time();
+        let mut saved = Plan { build: None, ..self.clone() };
         if let Adapter::Program { command, env, .. } = &mut saved.store.adapter {
             command.iter_mut().chain(env.values_mut()).for_each(filling::escape);
         }
@@ -186,6 +189,9 @@ impl Overrides {
         if let Some(rate) = self.rate {
             plan.workload.fix_rate(rate);
         }
-        plan.convert_to_true_time(self.speed);
+        // A file's times were by the store's clocks at any speed, but its load needed less room for the faults.
+        if std::mem::replace(&mut plan.store.speed, 1) > 1 && !plan.faults.kinds.is_all() {
+            plan.workload.duration = plan.workload.duration.max(plan.faults.least_duration());
+        }
     }
 }

@@ -11,7 +11,7 @@ use toml::de::DeValue;
 
 use crate::PlanError;
 use crate::metering::Meter;
-use crate::template::{Scope, names_in};
+use crate::template::{Scope, items_of, names_in};
 
 /// The text of a team's own model, in which `{{` is Lua.
 const MODEL_SOURCE: &str = "workload.model.source";
@@ -104,12 +104,14 @@ fn has_placeholder(text: &str) -> bool {
 }
 
 fn to_toml(value: &Value, span: &std::ops::Range<usize>) -> Spanned<DeValue<'static>> {
+    if let Some(items) = items_of(value) {
+        return Spanned::new(span.clone(), DeValue::Array(items.map(|item| to_toml(&item, span)).collect()));
+    }
     let text = value.to_string();
     let as_string = || DeValue::String(text.clone().into());
     let converted = match (value.kind(), value.try_iter()) {
         (ValueKind::Bool, _) => DeValue::Boolean(value.is_true()),
         (ValueKind::Number, _) => number(&text).unwrap_or_else(as_string),
-        (ValueKind::Seq, Ok(items)) => DeValue::Array(items.map(|item| to_toml(&item, span)).collect()),
         (ValueKind::Map, Ok(names)) => {
             let entry = |name: Value| {
                 let field = to_toml(&value.get_item(&name).unwrap_or_default(), span);

@@ -11,7 +11,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActionCommands, FaultKind, Plan, Store, Template, Tolerance};
+use crate::{ActionCommands, CommandTemplate, FaultKind, Plan, Store, Template, Tolerance};
 
 /// How many builds a group may have, if they have different images. Each is mounted in every node.
 pub const MAX_BUILD_IMAGES: usize = 16;
@@ -24,9 +24,9 @@ pub struct Group {
     pub name: String,
     pub nodes: u16,
     #[serde(default)]
-    pub command: Vec<Template>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub args: Vec<Template>,
+    pub command: CommandTemplate,
+    #[serde(default, skip_serializing_if = "CommandTemplate::is_empty")]
+    pub args: CommandTemplate,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -53,16 +53,16 @@ pub struct Group {
     #[serde(default)]
     pub after: Vec<String>,
     #[serde(default)]
-    pub init: Vec<Template>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub repair: Vec<Template>,
+    pub init: CommandTemplate,
+    #[serde(default, skip_serializing_if = "CommandTemplate::is_empty")]
+    pub repair: CommandTemplate,
     #[serde(default)]
-    pub readiness: Vec<Template>,
+    pub readiness: CommandTemplate,
     #[serde(default)]
-    pub setup: Vec<Template>,
+    pub setup: CommandTemplate,
     /// For a group that serves no clients: a command that exits with 0 for its leader.
     #[serde(default)]
-    pub leads: Vec<Template>,
+    pub leads: CommandTemplate,
     #[serde(default)]
     pub spares: u16,
     #[serde(default)]
@@ -202,7 +202,7 @@ impl Store {
             repair: self.repair.clone(),
             readiness: self.readiness.clone(),
             setup: self.setup.clone(),
-            leads: Vec::new(),
+            leads: CommandTemplate::default(),
             spares: self.spares,
             builds: self.builds.clone(),
             build_images: self.build_images.clone(),

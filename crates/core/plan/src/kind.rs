@@ -52,7 +52,8 @@ macro_rules! kinds {
         }
 
         impl FaultKind {
-            pub const ALL: &[FaultKind] = &[$(FaultKind::$kind),*];
+            /// The kinds that `"all"` stands for, which both engines have. That is all but the last.
+            pub const ALL: &[FaultKind] = [$(FaultKind::$kind),*].split_last().unwrap().1;
 
             pub fn name(self) -> &'static str {
                 match self { $(FaultKind::$kind => $name,)* }
@@ -93,6 +94,7 @@ kinds! {
     HalfOpen = "half-open", Connections, SocketAbort;
     CpuStarvation = "cpu-starvation", Cpu, Nothing;
     LostWrite = "lost-write", SyncedData, FuseDisk;
+    ThreadStall = "thread-stall", Cpu, Nothing;
 }
 
 impl FaultKind {
@@ -102,7 +104,7 @@ impl FaultKind {
         match self {
             LinkHold => &[Partition, Delay],
             HalfOpen => &[Partition, Delay, ConnectionReset],
-            CpuStarvation => &[Pause],
+            CpuStarvation | ThreadStall => &[Pause],
             _ => &[],
         }
     }

@@ -96,12 +96,14 @@ impl<'de> Visitor<'de> for KindsVisitor {
         f.write_str("a list of kinds of fault, or \"all\"")
     }
 
-    /// A list's items come here too, so that `--var kinds=all` works where the variable is a list.
+    /// A list's items come here too, so that `--var kinds=all` works where the variable is a list. And text is split as
+    /// `--var` splits a list, so that `--var kinds=kill,pause` works where the variable's default is `"all"`.
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Kinds, E> {
-        match text {
-            ALL => Ok(AllExcept::default().into()),
-            _ => Ok(Kinds { drawn: vec![FaultKind::deserialize(text.into_deserializer())?], all: None }),
+        if text == ALL {
+            return Ok(AllExcept::default().into());
         }
+        let kinds = text.split_terminator(',').map(|name| FaultKind::deserialize(name.into_deserializer()));
+        Ok(Kinds { drawn: kinds.collect::<Result<_, _>>()?, all: None })
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Kinds, A::Error> {

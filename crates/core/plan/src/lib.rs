@@ -8,6 +8,7 @@
 mod action;
 mod adapter;
 mod check;
+mod command;
 mod concise;
 mod cue;
 mod disk;
@@ -35,7 +36,6 @@ mod schema;
 mod script;
 mod shaping;
 mod shipped;
-mod speed;
 mod store;
 mod template;
 mod tester;
@@ -52,6 +52,7 @@ pub use action::{ADD_MEMBER, ActionCommands, ActionKind, BACKUP, REMOVE_MEMBER, 
 pub use adapter::{Adapter, EtcdReads, KafkaAcks, NatsReads, PostgresIsolation, ZookeeperReads};
 pub use bytesize::ByteSize;
 pub use check::Check;
+pub use command::CommandTemplate;
 pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
 pub use engine::Engine;
@@ -85,9 +86,17 @@ pub struct Plan {
     /// The run's name in reports. By default, the file's name.
     #[serde(default)]
     pub name: String,
+    /// The name that `--build` gave the store's build. No plan's file has it, since a file outlives a build.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub build: Option<String>,
     /// Seeds the faults, the workload and the variables. By default, new for each run.
     #[serde(default)]
     pub seed: u64,
+    /// In simulation, seeds the switches of threads, the latencies and the store's random bytes in place of `seed`. The runs
+    /// of one seed's variations have the same load and draw the same faults. `shrink` writes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub variation: Option<u64>,
     /// What runs the nodes: `real` or `simulated`.
     // Simulated, a run skips idle time and replays exactly. Real by default, since a simulation can't show overload or the
     // kernel's own behaviour. Simulate to hunt, shrink and debug. See journal/simulated-runs.md.

@@ -154,22 +154,24 @@ impl Plan {
     pub(crate) fn expand_locations(&mut self) -> Checked {
         let locations =
             [Target::Region, Target::Zone].map(|target| self.locations_for(FaultKind::Kill, target));
-        let names_of = |(name, nodes): (&String, BTreeSet<NodeId>)| {
-            (name.clone(), Vec::from_iter(nodes.iter().map(NodeId::to_string)))
-        };
-        let members = BTreeMap::from_iter(locations.concat().into_iter().map(names_of));
+        let members =
+            BTreeMap::from_iter(locations.concat().into_iter().map(|(name, nodes)| (name.clone(), nodes)));
         for (index, script) in self.faults.scripts.iter_mut().enumerate() {
-            let expand = |names: &Names| {
-                let location = |name| members.get(name).filter(|_| !script.roles.contains_key(name)).cloned();
-                Names(
-                    names
-                        .0
-                        .iter()
-                        .flat_map(|name| location(name).unwrap_or_else(|| vec![name.clone()]))
-                        .collect(),
-                )
+            let location = |name: &String| members.get(name).filter(|_| !script.roles.contains_key(name));
+            let of_events = script.events.values().filter_map(|event| event.on.nodes());
+            let names = script.steps.iter().flat_map(|step| step.fault.groups()).chain(of_events);
+            let mut located = names.flat_map(|names| &names.0).filter_map(location).flatten();
+            let candidates = script.candidates(&self.store);
+            require!(
+                !located.any(|node| candidates.contains(node)),
+                format!("faults.scripts.{index}.roles"),
+                "a role might be bound within the region or zone that this script names; use only one or the other"
+            );
+            let names_of = |name: &String| match location(name) {
+                Some(nodes) => nodes.iter().map(NodeId::to_string).collect(),
+                None => vec![name.clone()],
             };
-            let before = (script.steps.clone(), script.events.clone());
+            let expand = |names: &Names| Names(names.0.iter().flat_map(names_of).collect());
             script.steps.iter_mut().for_each(|step| step.fault = step.fault.map(expand));
             for event in script.events.values_mut() {
                 if let Occurrence::LeaderAmong(names)
@@ -179,11 +181,6 @@ impl Plan {
                     *names = expand(names);
                 }
             }
-            require!(
-                script.roles.is_empty() || (&before.0, &before.1) == (&script.steps, &script.events),
-                format!("faults.scripts.{index}.roles"),
-                "a role might be bound within the region or zone that this script names; use only one or the other"
-            );
         }
         Ok(())
     }

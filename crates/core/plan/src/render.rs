@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metering::{ALL_LAUNCHES_LIMIT, Meter};
 use crate::template::Scope;
-use crate::{Group, Network, NodeGroup, Plan, PlanError, Store, Template};
+use crate::{CommandTemplate, Group, Network, NodeGroup, Plan, PlanError, Store, Template};
 
 /// The state of a cluster that changes during a run, and that its nodes' commands depend on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,8 +171,10 @@ impl Renderer<'_> {
     }
 
     pub fn setup(&self) -> Result<Vec<String>, PlanError> {
-        let templates = if self.store.start_from.is_some() { &[][..] } else { &self.spec.setup };
-        self.command("setup", templates, &self.scope)
+        match self.store.start_from {
+            Some(_) => Ok(Vec::new()),
+            None => self.command("setup", &self.spec.setup, &self.scope),
+        }
     }
 
     pub fn repair(&self) -> Result<Vec<String>, PlanError> {
@@ -184,21 +186,21 @@ impl Renderer<'_> {
     }
 
     pub fn action(&self, name: &str) -> Result<Vec<String>, PlanError> {
-        let templates = self.spec.actions.get(name).map_or(&[][..], |action| &action.run);
-        self.command(&format!("actions.{name}.run"), templates, &self.scope)
+        let Some(action) = self.spec.actions.get(name) else { return Ok(Vec::new()) };
+        self.command(&format!("actions.{name}.run"), &action.run, &self.scope)
     }
 
     /// `output` is what the action printed.
     pub fn action_probe(&self, name: &str, output: &str) -> Result<Vec<String>, PlanError> {
-        let templates = self.spec.actions.get(name).map_or(&[][..], |action| &action.probe);
-        self.command(&format!("actions.{name}.probe"), templates, &self.scope.with(context! { output }))
+        let Some(action) = self.spec.actions.get(name) else { return Ok(Vec::new()) };
+        self.command(&format!("actions.{name}.probe"), &action.probe, &self.scope.with(context! { output }))
     }
 
     /// A check belongs to the store, and to no group.
     pub(crate) fn check(mut self, name: &str) -> Result<Vec<String>, PlanError> {
         self.path = "store".into();
-        let templates = self.store.checks.get(name).map_or(&[][..], |check| &check.run);
-        self.command(&format!("checks.{name}.run"), templates, &self.scope)
+        let Some(check) = self.store.checks.get(name) else { return Ok(Vec::new()) };
+        self.command(&format!("checks.{name}.run"), &check.run, &self.scope)
     }
 
     /// As in Kubernetes: `command` replaces both the image's entry point and its arguments, and `args` only the latter.
@@ -212,18 +214,14 @@ impl Renderer<'_> {
         })
     }
 
-    fn command(&self, field: &str, templates: &[Template], scope: &Scope) -> Result<Vec<String>, PlanError> {
+    fn command(
+        &self,
+        field: &str,
+        command: &CommandTemplate,
+        scope: &Scope,
+    ) -> Result<Vec<String>, PlanError> {
         let _meter = Meter::start();
-        let mut command = Vec::new();
-        for (index, template) in templates.iter().enumerate() {
-            let plan_error = |problem| PlanError::at(format!("{}.{field}.{index}", self.path), problem);
-            let argument = scope.render(template.source()).map_err(plan_error)?;
-            // Drop empty arguments, so that `{% if … %}--flag{% endif %}` can leave its flag out.
-            if !argument.is_empty() || template.is_kept_when_empty() {
-                command.push(argument);
-            }
-        }
-        Ok(command)
+        command.render(scope, &format!("{}.{field}", self.path))
     }
 
     /// The group's `own` entries replace those of the same name that all groups have in `common`.

@@ -20,6 +20,8 @@ pub(crate) const MAX_NODES: u16 = 1000;
 const MAX_WORKERS: u32 = 100_000;
 const MAX_OF_A_ROLE: u32 = 1000;
 const LONGEST: Duration = Duration::from_secs(30 * 24 * 3600);
+/// No rule of a verdict limits idle time, so this bounds how much later than planned a run can end.
+const LONGEST_IDLE: Duration = Duration::from_secs(3600);
 const SHORTEST_FAULT: Duration = Step::SHORTEST;
 
 pub(crate) type Checked = Result<(), PlanError>;
@@ -38,7 +40,6 @@ pub(crate) use require;
 pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
     crate::check::validate(plan)?;
-    crate::speed::validate(plan)?;
     crate::engine::validate(plan)?;
     crate::network_rules::check(plan)?;
     adapter(plan)?;
@@ -118,7 +119,7 @@ fn adapter(plan: &Plan) -> Checked {
     );
     if let (Adapter::Etcd { .. }, Some(GroupModel::Ttl(settings))) = (adapter, load.model.group()) {
         require!(
-            settings.ttl.subsec_nanos() == 0 || plan.store.speed > 1,
+            settings.ttl.subsec_nanos() == 0,
             "workload.model",
             "etcd can't grant a lease of {:?}; give a `ttl` of whole seconds",
             settings.ttl
@@ -312,6 +313,7 @@ fn drawn_faults(plan: &Plan) -> Checked {
     require!(!no_shapes, "faults.shapes", "give at least one shape, or leave this out");
     require!(faults.quiet.most <= LONGEST, "faults.quiet", "give at most 30 days");
     require!(faults.absence.unwrap_or_default() <= LONGEST, "faults.absence", "give at most 30 days");
+    require!(faults.idle.unwrap_or_default() <= LONGEST_IDLE, "faults.idle", "give at most 1 h");
     for (index, &kind) in faults.kinds.iter().enumerate() {
         possible(plan, kind, format!("faults.kinds.{index}"))?;
         let tuned = faults.tune.get(&kind).is_some_and(|tuning| tuning.hold.is_some());
@@ -330,11 +332,17 @@ fn drawn_faults(plan: &Plan) -> Checked {
         let no_targets = tuning.targets.as_ref().is_some_and(Vec::is_empty);
         require!(!no_targets, field("targets"), "give at least one target, or leave this out");
         if let Some(by) = tuning.by {
-            let sized = kind.moves_clock() || matches!(kind, FaultKind::Delay | FaultKind::SlowDisk);
+            let sized = kind.moves_clock()
+                || matches!(kind, FaultKind::Delay | FaultKind::SlowDisk | FaultKind::ThreadStall);
             require!(
                 sized,
                 field("by"),
-                "only clock jumps and strobes, delays and slow disks have a size; remove this"
+                "only clock jumps and strobes, delays, slow disks and stalls have a size; remove this"
+            );
+            require!(
+                kind != FaultKind::ThreadStall || by.most <= crate::fault::LONGEST_STALL,
+                field("by"),
+                "give at most 1m"
             );
             if kind == FaultKind::Delay {
                 let usable = [by.least, by.most].iter().all(|by| DELAYS_MS.contains(&by.as_millis()));
@@ -404,6 +412,14 @@ fn event(
     cue(script, &event.from, format!("{field}.from"))?;
     event.deadline.iter().try_for_each(|deadline| cue(script, deadline, format!("{field}.deadline")))?;
     require!(event.within <= LONGEST, format!("{field}.within"), "give at most 30 days");
+    if event.on == Occurrence::Idle {
+        require!(event.within <= LONGEST_IDLE, format!("{field}.within"), "give at most 1 h");
+        require!(
+            event.deadline.is_none(),
+            format!("{field}.deadline"),
+            "only `within` ends an idle stretch; remove this"
+        );
+    }
     if let Occurrence::Node { matches, nth, .. } = &event.on {
         require!(
             !matches.is_empty() && *nth > 0,
@@ -434,7 +450,7 @@ fn example_victims(
     let mut with_parties = binding.clone();
     for &name in &names {
         let Some((event, party)) = script.party(name) else {
-            victim(name, binding, nodes, field)?;
+            victim(plan, script, name, field)?;
             continue;
         };
         require!(
@@ -486,7 +502,7 @@ fn example_bindings(
         require!(!taken, format!("{field}.{name}"), "`{name}` already has a meaning; rename this role");
     }
     let fixed: BTreeMap<_, _> =
-        script.fixed_roles().map(|(name, _)| name.clone()).zip(plan.store.node_ids()).collect();
+        script.fixed_roles().map(|(name, _)| name.clone()).zip(script.candidates(&plan.store)).collect();
     let firsts = 0..if fixed.len() < script.roles.len() { usize::from(nodes) } else { 1 };
     Ok(firsts.flat_map(|first| [(first, 0), (first, 1)]).map(move |(first, stride)| {
         let leaders = (0..).map(|nth| NodeId(((first + nth * stride) % usize::from(nodes)) as u16));
@@ -590,11 +606,21 @@ fn step(
     Ok(fault)
 }
 
-fn victim(name: &str, binding: &BTreeMap<String, NodeId>, nodes: u16, field: &str) -> Checked {
-    let is_node = Names::node(name, nodes).is_some();
-    let known = is_node || binding.contains_key(name) || [Names::ALL, Names::REST].contains(&name);
+fn victim(plan: &Plan, script: &Script, name: &str, field: &str) -> Checked {
+    let nodes = plan.store.nodes;
+    let node = Names::node(name, nodes);
+    let known =
+        node.is_some() || script.roles.contains_key(name) || [Names::ALL, Names::REST].contains(&name);
     require!(known, field, "`{name}` names nothing; use a role of this script, n1 to n{nodes}, all or rest");
-    require!(!is_node || binding.is_empty(), field, "a role might be bound to {name}; give it a role too");
+    let or_a_group = match plan.store.groups.len() {
+        0 | 1 => "",
+        _ => ", or set the script's `group` to another group, which has a node for each role",
+    };
+    require!(
+        node.is_none_or(|node| !script.candidates(&plan.store).contains(&node)),
+        field,
+        "a role might be bound to {name}; give it a role too{or_a_group}"
+    );
     Ok(())
 }
 

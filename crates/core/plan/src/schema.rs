@@ -2,8 +2,10 @@
 //!
 //! The types describe a plan whose variables are filled. In the file, a template may stand for any value.
 
+use std::borrow::Cow;
+
 use schemars::transform::{RecursiveTransform, Transform};
-use schemars::{Schema, json_schema};
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
 use crate::Plan;
 
@@ -12,6 +14,23 @@ impl Plan {
         let mut schema = schemars::schema_for!(Plan);
         RecursiveTransform(admit_templates).transform(&mut schema);
         schema
+    }
+}
+
+/// A size in bytes, which a plan writes with a unit or as a plain number.
+pub(crate) struct Size;
+
+impl JsonSchema for Size {
+    fn schema_name() -> Cow<'static, str> {
+        "Size".into()
+    }
+
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"type": ["string", "integer"], "minimum": 0})
     }
 }
 

@@ -10,7 +10,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Anchor, Cue, Event, Fault, Names, Party};
+use crate::{Anchor, Cue, Event, Fault, Names, NodeGroup, Occurrence, Party, Store};
 
 /// A sequence of faults that begins and ends with a healthy store.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -18,7 +18,7 @@ use crate::{Anchor, Cue, Event, Fault, Names, Party};
 pub struct Script {
     /// The script's name in results.
     pub name: String,
-    /// The earliest time into the load at which the script begins.
+    /// The earliest time into the load at which the script begins. The idle stretches of earlier scripts don't count.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub start: Option<Duration>,
@@ -34,7 +34,7 @@ pub struct Script {
     /// The shard that roles are chosen from, where 0 is the busiest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shard: Option<usize>,
-    /// The node group that roles are chosen from.
+    /// The node group that roles are chosen from. Steps can then name the nodes of other groups.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,
     /// What the steps can wait for.
@@ -117,6 +117,12 @@ impl Script {
 
     pub fn length_if(&self, waits: Waits) -> Duration {
         self.steps.iter().filter_map(|step| self.time_of(&step.until, waits)).max().unwrap_or_default()
+    }
+
+    /// For how long the script has the load [idle](Occurrence::Idle).
+    pub fn idle_time(&self) -> Duration {
+        let stretches = self.events.values().filter(|event| event.on == Occurrence::Idle);
+        stretches.fold(Duration::ZERO, |sum, event| sum.saturating_add(event.within))
     }
 
     pub fn step_named(&self, name: &str) -> Option<(usize, &Step)> {
@@ -290,6 +296,20 @@ impl Script {
         } else {
             begins.checked_sub(self.time_of(&earlier.until, Waits::Longest)?)
         }
+    }
+
+    /// The group that its roles are chosen from, if it names one.
+    pub fn node_group(&self, store: &Store) -> Option<NodeGroup> {
+        store.groups().into_iter().find(|group| self.group.as_ref() == Some(&group.name))
+    }
+
+    /// The nodes that its roles might be bound to. If its group has too few, the other roles fall on any node.
+    pub(crate) fn candidates(&self, store: &Store) -> Vec<NodeId> {
+        if self.roles.is_empty() {
+            return Vec::new();
+        }
+        let group = self.node_group(store).filter(|group| group.nodes.len() >= self.fixed_roles().count());
+        group.map_or_else(|| store.node_ids().collect(), |group| group.nodes)
     }
 
     /// The roles that are bound when it begins, each to a node of its own.

@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::{Checked, require};
-use crate::{Plan, PlanError, Workload};
+use crate::{Faults, Plan, PlanError, Script, Workload};
 
 const LONGEST_STRETCH: Duration = Duration::from_secs(24 * 3600);
 const SHORTEST_STRETCH: Duration = Duration::from_secs(1);
@@ -83,6 +83,17 @@ impl Workload {
     pub(crate) fn fix_rate(&mut self, rate: u32) {
         self.rate = rate;
         self.shape = self.shape.map(|shape| Shaping { burst_rate: None, ..shape });
+    }
+}
+
+impl Plan {
+    /// About how long the load is idle in all, if no script is repeated.
+    pub fn idle_time(&self) -> Duration {
+        let stretches = self.workload.duration.div_duration_f64(Faults::IDLE_PERIOD).ceil() as u32;
+        let searched = self.faults.idle.unwrap_or_default().saturating_mul(stretches);
+        self.workload.idle_time()
+            + searched
+            + self.faults.scripts.iter().map(Script::idle_time).sum::<Duration>()
     }
 }
 

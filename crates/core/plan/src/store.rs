@@ -14,6 +14,7 @@ use crate::ActionCommands;
 use crate::Adapter;
 use crate::Between;
 use crate::Check;
+use crate::CommandTemplate;
 use crate::FaultKind;
 use crate::Group;
 use crate::Persistence;
@@ -30,10 +31,10 @@ pub struct Store {
     pub nodes: u16,
     /// Runs one node in the foreground, at its first start and after each crash.
     #[serde(default)]
-    pub command: Vec<Template>,
+    pub command: CommandTemplate,
     /// Arguments for `command`, or else for the image's entry point.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub args: Vec<Template>,
+    #[serde(default, skip_serializing_if = "CommandTemplate::is_empty")]
+    pub args: CommandTemplate,
     /// A container image to use as each node's root file system.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<String>,
@@ -42,10 +43,10 @@ pub struct Store {
     pub volumes: Vec<String>,
     /// Runs in a node before `command`, once for each new disk.
     #[serde(default)]
-    pub init: Vec<Template>,
+    pub init: CommandTemplate,
     /// Runs in a node before a restart, if the store exited on a disk that a fault had damaged.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub repair: Vec<Template>,
+    #[serde(default, skip_serializing_if = "CommandTemplate::is_empty")]
+    pub repair: CommandTemplate,
     /// A folder of saved disks to start from, in place of `init` and `setup`.
     #[serde(
         default,
@@ -63,10 +64,10 @@ pub struct Store {
     pub saved_damage: BTreeMap<String, crate::SavedDamage>,
     /// Runs on the clients' network for each node, and exits with 0 once that node is ready.
     #[serde(default)]
-    pub readiness: Vec<Template>,
+    pub readiness: CommandTemplate,
     /// Runs once on the clients' network, after every node has passed `readiness`.
     #[serde(default)]
-    pub setup: Vec<Template>,
+    pub setup: CommandTemplate,
     /// Extra nodes, which only the `add-member` action starts.
     #[serde(default)]
     pub spares: u16,
@@ -123,7 +124,7 @@ pub struct Store {
     pub(crate) folder: PathBuf,
     /// The size of each node's disk. By default, 1 GiB.
     #[serde(default = "default_disk", serialize_with = "exact_size")]
-    #[schemars(with = "String")]
+    #[schemars(with = "crate::schema::Size")]
     pub disk: ByteSize,
     /// What a power loss may undo: `journal`, `own-name`, `strict` or `ext4`. By default `journal`, or `ext4` without FUSE.
     #[serde(default)]
@@ -144,15 +145,13 @@ pub struct Store {
     /// How long a sync takes on the FUSE disk.
     #[serde(default = "default_sync_latency")]
     pub sync_latency: Between,
-    /// How many times as fast the nodes' clocks run, up to 16. By default 1. Above that, a run never passes.
-    // At 4, runs had 1.4 to 3 times the episodes, and leads for 45 of 47 seeded bugs against 39 catches. Off because such a run
-    // proves nothing, and set q gained nothing. Turn it on to hunt in a store with long timeouts. See journal/faster-clocks.md.
+    /// Has no effect. An earlier build ran the nodes' clocks this many times as fast.
+    // Loading a file sets it to 1, so only the facts of such a build's run have another value, and a `clock_origin`.
     #[serde(default = "true_speed", skip_serializing_if = "is_true_speed")]
     pub speed: u8,
-    /// When the wall clocks of nodes at speed were true. A run sets it, and no file has it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing)]
     #[schemars(skip)]
-    pub clock_origin: Option<SystemTime>,
+    clock_origin: Option<SystemTime>,
     #[serde(default)]
     pub ready: Ready,
     /// Which nodes answer clients: `all` or `leader`. By default `all`, unless `workload.leader_share` is 1.
@@ -300,13 +299,13 @@ pub struct ExpectedExit {
 pub struct Limits {
     /// A node that uses more is killed, which is a store failure. By default, and at most, 85% of the machine's memory.
     #[serde(serialize_with = "exact_limit")]
-    #[schemars(with = "Option<String>")]
+    #[schemars(with = "Option<crate::schema::Size>")]
     pub memory: Option<ByteSize>,
     /// How many cores a node runs on. By default, all.
     pub cores: Option<NonZeroU16>,
     /// The size of a node's log, near which only the last lines before each stop are kept. By default, 512 MiB.
     #[serde(serialize_with = "exact_size")]
-    #[schemars(with = "String")]
+    #[schemars(with = "crate::schema::Size")]
     pub log: ByteSize,
 }
 

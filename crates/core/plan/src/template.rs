@@ -22,6 +22,10 @@ const MAX_INSTRUCTIONS: u64 = 10_000_000;
 pub struct Template(String);
 
 impl Template {
+    pub(crate) fn new(source: &str) -> Template {
+        Template(source.to_owned())
+    }
+
     pub fn source(&self) -> &str {
         &self.0
     }
@@ -73,8 +77,7 @@ impl Scope {
     pub fn evaluate(&self, text: &str) -> Result<Value, String> {
         let _meter = Meter::of_template();
         let rendered = self.render(text)?;
-        let expression = text.strip_prefix("{{").and_then(|rest| rest.strip_suffix("}}"));
-        match expression.filter(|inner| !inner.contains("}}")) {
+        match lone_expression(text) {
             None => Ok(Value::from(rendered)),
             Some(expression) => environment()
                 .compile_expression(expression)
@@ -95,6 +98,16 @@ impl Scope {
             ),
         }
     }
+}
+
+/// What is between the braces, if `text` is nothing except one `{{ expression }}`.
+pub(crate) fn lone_expression(text: &str) -> Option<&str> {
+    text.strip_prefix("{{")?.strip_suffix("}}").filter(|inner| !inner.contains("}}"))
+}
+
+/// The items of a list. Jinja gives a sum of lists, a slice or a range as an iterator, which to a plan is a list too.
+pub(crate) fn items_of(value: &Value) -> Option<impl Iterator<Item = Value>> {
+    value.try_iter().ok().filter(|_| matches!(value.kind(), ValueKind::Seq | ValueKind::Iterable))
 }
 
 /// The names that `text` takes from its scope. A malformed template has none, and is refused when it is rendered.

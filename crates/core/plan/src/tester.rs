@@ -65,9 +65,9 @@ pub struct Tester {
     // then reads its record up to five times more. See journal/gate.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub search_violated_keys: bool,
-    /// How much of a failed node's disk is saved, up to 4 GiB. By default, 256 MiB.
+    /// How much of each node's disk is saved after a failure, up to 4 GiB. By default, 256 MiB. Of over 16 nodes, those that did not fail share 16 times that.
     #[serde(serialize_with = "exact_size")]
-    #[schemars(with = "String")]
+    #[schemars(with = "crate::schema::Size")]
     pub keep_disks: ByteSize,
     /// Whether every node's disk is saved at the end, in `disks/final`, for a later run's `store.start_from`.
     // On, a later release can be tested on this one's data. Off because it keeps up to 4 GiB for each node of
@@ -79,7 +79,7 @@ pub struct Tester {
     // once its recorders are full. Set it on a disk that other work needs. No journal entry covers the choice;
     // journal/sabotage.md has what full recorders do.
     #[serde(serialize_with = "exact_limit")]
-    #[schemars(with = "Option<String>")]
+    #[schemars(with = "Option<crate::schema::Size>")]
     pub recorder_limit: Option<ByteSize>,
     /// The time limit for checking one key.
     #[serde(with = "humantime_serde")]
@@ -87,7 +87,7 @@ pub struct Tester {
     pub key_timeout: Duration,
     /// The memory limit for checking one key. By default, 1 GiB.
     #[serde(serialize_with = "exact_size")]
-    #[schemars(with = "String")]
+    #[schemars(with = "crate::schema::Size")]
     pub key_memory: ByteSize,
     /// Time in which the skew bound is above this does not count.
     #[serde(with = "humantime_serde")]
@@ -189,6 +189,13 @@ impl ClockError {
 }
 
 impl Plan {
+    /// How much of its disk is kept of a node that has not failed itself.
+    pub fn evidence_bytes_per_node(&self) -> u64 {
+        const NODES_KEPT_IN_FULL: u64 = 16;
+        let nodes = self.store.provisioned().count() as u64;
+        self.tester.keep_disks.as_u64() * NODES_KEPT_IN_FULL / nodes.max(NODES_KEPT_IN_FULL)
+    }
+
     /// The record's cost is per commit, so commits are made as rare as the workers' spare time allows.
     pub fn commit_interval(&self) -> Duration {
         let turn = Duration::from_secs(self.workload.workers.into()).checked_div(self.workload.peak_rate());

@@ -26,7 +26,7 @@ fn default_targets(kind: FaultKind) -> &'static [Target] {
     use Target::*;
     match kind {
         Partition | ClientCut | Pause | LinkHold => &[Leader, Minority, One],
-        PacketLoss | Delay | CpuStarvation => &[Leader, Minority, All],
+        PacketLoss | Delay | CpuStarvation | ThreadStall => &[Leader, Minority, All],
         ConnectionReset => &[Leader, All, Follower],
         HalfOpen => &[Leader, Follower, Minority],
         ClockJump | ClockStrobe | ClockRate => &[Leader, Majority, Minority],
@@ -129,7 +129,7 @@ impl Plan {
         shards: &[Shard],
         is_such: fn(FaultKind) -> bool,
     ) -> bool {
-        let group = self.store.groups().into_iter().find(|group| script.group.as_ref() == Some(&group.name));
+        let group = script.node_group(&self.store);
         let is_eligible = |node: &NodeId| group.as_ref().is_none_or(|group| group.contains(*node));
         let followers =
             script.fixed_roles().filter(|(_, role)| !matches!(role, Role::Leader | Role::Any)).count();

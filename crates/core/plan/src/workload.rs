@@ -56,7 +56,7 @@ pub struct Workload {
     // it on if the store promises those of docs/models/revisions.md. See journal/revisions-and-weak-reads.md.
     pub revisions: Option<bool>,
     /// A size or a range, up to 64 MiB. By default 32 B, with a few values of up to 2 KiB.
-    #[schemars(with = "Option<String>")]
+    #[schemars(with = "Option<crate::schema::Size>")]
     pub value_size: Option<ValueSize>,
     /// How long a client waits before it calls the outcome unknown.
     #[serde(with = "humantime_serde")]

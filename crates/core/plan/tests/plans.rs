@@ -46,6 +46,7 @@ fn every_example_is_valid_and_survives_json_and_toml() {
 #[test]
 fn the_command_line_replaces_variables_seed_duration_and_rate() {
     let overrides = Overrides {
+        build: None,
         seed: Some(7),
         duration: Some(Duration::from_secs(9)),
         rate: Some(40_000),

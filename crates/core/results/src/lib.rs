@@ -8,6 +8,8 @@ pub mod event_log;
 pub mod events;
 mod evidence;
 mod exit;
+pub mod experiments;
+mod failure_rate;
 mod harm;
 pub mod health;
 pub mod incidents;
@@ -18,14 +20,17 @@ mod payload;
 mod problem;
 mod progress;
 mod store_failure;
+pub mod timeline;
 pub mod transitions;
 
 pub use deviation::DeviationKind;
 pub use evidence::{Circumstance, Evidence};
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
+pub use failure_rate::FailureRate;
 pub use harm::Harm;
 pub use node_files::{
     EXIT_LOG_LINE, FINAL_DISKS, LOG_GAP_LINE, LogSpan, SAVED_DISKS, exit_id, log_index, open_log, saved_disk,
+    saved_stacks,
 };
 pub use payload::{DamagedValue, Payloads, payload_digest};
 pub use problem::Problem;

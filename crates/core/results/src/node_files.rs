@@ -53,3 +53,8 @@ pub fn log_index(logs: &Path, node: NodeId) -> PathBuf {
 pub fn saved_disk(node: NodeId) -> String {
     format!("{SAVED_DISKS}/{node}.tar.zst")
 }
+
+/// The path of the stacks of a node's processes, relative to the run's folder.
+pub fn saved_stacks(node: NodeId) -> String {
+    format!("logs/{node}.stacks.txt")
+}

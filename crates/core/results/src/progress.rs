@@ -47,9 +47,6 @@ pub struct Status {
     /// Crashes and missed recoveries so far.
     #[serde(default)]
     pub store_failures: u64,
-    /// If so, those two count only leads.
-    #[serde(default)]
-    pub is_at_speed: bool,
     /// Whether the run has seen anything else that more testing can't make up for, such as an unreadable reply.
     #[serde(default)]
     pub has_suspicion: bool,

@@ -48,6 +48,17 @@ pub struct StoreFailure {
     pub log: Vec<String>,
     /// Archives of the nodes' disks as of their first failure, relative to the run's folder.
     pub disks: Vec<String>,
+    /// For a store that did not recover, the files with its nodes' stacks, relative to the run's folder.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stacks: Vec<String>,
+    /// For a store that did not recover, the first line of a panic or the like that one of the nodes had logged since it was
+    /// last started, after that node's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_fatal_line: Option<String>,
+    /// Of a store that was not ready, the nodes that served nothing while others served. They replace `nodes` once the verdict
+    /// is reached, since an excuse for any node must cover the wait.
+    #[serde(skip)]
+    pub silent_nodes: Vec<NodeId>,
 }
 
 impl StoreFailure {
@@ -69,6 +80,9 @@ impl StoreFailure {
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
+            stacks: Vec::new(),
+            first_fatal_line: None,
+            silent_nodes: Vec::new(),
         }
     }
 

@@ -43,6 +43,9 @@ pub struct Range {
     /// Empty to select only `key`.
     #[prost(bytes, tag = "2")]
     pub range_end: Vec<u8>,
+    /// 0 for all the keys.
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
     /// 0 for the latest.
     #[prost(int64, tag = "4")]
     pub revision: i64,

@@ -29,7 +29,6 @@ const FUSE: Disk = Disk::Fuse(FuseSpec {
     survival: Survival::PartialOrZeros,
     sync_latency: [Duration::ZERO; 2],
     eviction: sandbox::Eviction::All,
-    speed: 1,
 });
 const AHEAD: Action = Action::SetClock(Clock::Offset { millis: 3_600_000 });
 
@@ -224,7 +223,6 @@ fn sandbox(nodes: u16, program: Program, disk: Disk, settable_clock: bool) -> Re
             persistent: None,
             settable_clock,
             variable_clock_rate: false,
-            speed: None,
             port: None,
             limits: Default::default(),
         })?;

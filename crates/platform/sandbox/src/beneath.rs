@@ -230,6 +230,12 @@ impl Beneath {
     }
 }
 
+impl From<OwnedFd> for Beneath {
+    fn from(directory: OwnedFd) -> Beneath {
+        Beneath(directory)
+    }
+}
+
 impl AsFd for Beneath {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()

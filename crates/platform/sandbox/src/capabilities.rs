@@ -198,7 +198,6 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
         persistent: None,
         settable_clock: needs(Ability::Clock),
         variable_clock_rate: needs(Ability::Clock),
-        speed: None,
         port: None,
         limits: Default::default(),
     };
@@ -210,7 +209,6 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
             survival: Survival::Fragment,
             sync_latency: Default::default(),
             eviction: crate::Eviction::All,
-            speed: 1,
         };
         sandbox.add_node(NodeSpec { id: FUSE_NODE, disk: Disk::Fuse(spec), ..node })?;
     }

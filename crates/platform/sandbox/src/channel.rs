@@ -34,6 +34,10 @@ pub enum Request {
     Snapshot(u64),
     /// The same for the whole disk of a dead store. The reply is an error if that is larger.
     SaveDisk(u64),
+    /// These two are answered with the node's root directory, and with the store's files or a sample of each of its processes.
+    ListFiles,
+    SampleStacks,
+    StopTracing,
     Health,
     TakeTrace,
     /// Whether the trigger with this id has fired. Comes with a pipe, which init closes when any trigger next fires.

@@ -22,6 +22,7 @@ mod capacity;
 mod channel;
 mod code_probes;
 mod daemon;
+mod evidence;
 mod exit_codes;
 pub mod health;
 mod host_interference;
@@ -72,10 +73,7 @@ pub use node::Interrupter;
 pub use sandbox::Sandbox;
 pub use seeded_entropy::seed_entropy;
 pub use shared_folder::SharedFolder;
-pub use spec::{
-    ClockSpeed, Disk, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay, Peer, Program,
-    SandboxSpec, User,
-};
+pub use spec::{Disk, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Program, SandboxSpec, User};
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};
 

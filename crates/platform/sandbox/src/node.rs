@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 
 use crate::channel::{Channel, InitConfig, Reply, Request};
 use crate::namespace::NetworkNamespace;
-use crate::{Disk, Firing, NodeSpec, SandboxSpec, lock, wait};
+use crate::{Beneath, Disk, Firing, NodeSpec, SandboxSpec, lock, wait};
 
 /// Ends a sandbox's nodes without waiting for the calls about them, which then fail. A store can make each such call
 /// take a minute, and they wait for each other.
@@ -136,6 +136,12 @@ impl Node {
     /// Writes a tar archive of the whole disk, and fails if that exceeds `limit` bytes.
     pub fn save_disk(&mut self, limit: u64, to: impl Write) -> Result<()> {
         self.stream(&Request::SaveDisk(limit), to)
+    }
+
+    /// For a request that is answered with the node's root directory too.
+    pub fn ask_with_root<T: DeserializeOwned>(&mut self, request: &Request) -> Result<(T, Beneath)> {
+        self.send(request)?;
+        Ok((self.receive()?, self.channel.take_descriptor()?.into()))
     }
 
     fn stream(&mut self, request: &Request, to: impl Write) -> Result<()> {

@@ -177,6 +177,25 @@ impl Sandbox {
         lock(&*self.node(node)?).snapshot(limit, to)
     }
 
+    /// As [`Self::snapshot`], and the store runs on. No fault may be in force, since the reads could meet it.
+    pub fn copy_files(&self, node: NodeId, limit: u64, to: impl Write) -> Result<()> {
+        let (files, root) = lock(&*self.node(node)?).ask_with_root(&Request::ListFiles)?;
+        crate::evidence::copy_files(&root, files, limit, to)
+    }
+
+    /// Writes the stack of each thread and goroutine of a node. A JVM is also asked to log its own.
+    pub fn write_stacks(&self, node: NodeId, to: fs::File) -> Result<()> {
+        let (samples, root): (Vec<_>, _) = lock(&*self.node(node)?).ask_with_root(&Request::SampleStacks)?;
+        crate::evidence::write_stacks(&self.spec.host.init, &root, &samples, to)
+    }
+
+    /// Lets a debugger attach to a node's processes, since a thread can have only one tracer. No fault may follow.
+    pub fn stop_tracing(&self, node: NodeId) -> Result<()> {
+        let node = self.node(node)?;
+        let mut node = lock(&node);
+        node.send(&Request::StopTracing).and_then(|()| node.receive())
+    }
+
     /// Writes a tar archive of a stopped node's whole disk, for [`UNPACK_DISK`](crate::UNPACK_DISK). Fails if that exceeds
     /// `limit` bytes.
     pub fn save_disk(&self, node: NodeId, limit: u64, to: impl Write) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use disk_model::{Eviction, Persistence, Survival};
 use history::NodeId;
@@ -113,19 +113,7 @@ pub struct NodeSpec {
     pub settable_clock: bool,
     /// Whether the node's monotonic clock can run fast or slow. That costs a trap at each timed wait.
     pub variable_clock_rate: bool,
-    /// `None` if the node's clocks run at true speed.
-    pub speed: Option<ClockSpeed>,
     pub limits: Limits,
-}
-
-pub const MAX_CLOCK_SPEED: u8 = 16;
-
-/// All of a node's clocks run `factor` times as fast, and its timed waits end as much sooner.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockSpeed {
-    pub factor: u8,
-    /// When the node's wall clock was true. The same for every node of a run.
-    pub origin: SystemTime,
 }
 
 /// What a store may use of its machine.
@@ -155,8 +143,6 @@ pub struct FuseSpec {
     /// The least and the most time that a sync takes, if it has anything to save.
     pub sync_latency: [Duration; 2],
     pub eviction: Eviction,
-    /// How many times as fast the node's clocks run. Unsynced changes age by those.
-    pub speed: u8,
 }
 
 impl Program {

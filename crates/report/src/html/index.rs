@@ -14,6 +14,7 @@ use crate::html::overview::Sign;
 use crate::html::trends::{Sample, Trend};
 use crate::html::words::{self, capitalised, clip};
 use crate::html::{FILE, holds_result};
+use crate::run_folders::{NOT_RUN, RunFolder};
 
 /// The file with which a command claims its folder.
 pub const MARKER: &str = ".faultline";
@@ -24,19 +25,22 @@ pub const FOR_CHECK: &str = "check";
 /// A marker is two short lines at most.
 pub const MAX_MARKER_BYTES: u64 = 4096;
 
-const INDEX: &str = "index.html";
+pub(super) const INDEX: &str = "index.html";
 /// Every page that Faultline writes has this.
 const TITLE_END: &str = " · Faultline</title>";
-const NOT_RUN: &str = "not-run.json";
-/// How far to look behind a link that leads out: enough for a folder of teams, each of nights, each of seeds.
-const LINK_DEPTH: usize = 4;
 
 /// Writes a list of the results beneath `folder`, and the page of any that has none. Returns its path.
 pub fn write_index(folder: &Path) -> Result<PathBuf> {
+    require_own_index(folder)?;
+    super::save(folder, INDEX, &Index::of(folder)?.render()?)
+}
+
+/// Fails if the folder has an index that is someone else's.
+pub(super) fn require_own_index(folder: &Path) -> Result<()> {
     let path = folder.join(INDEX);
     let is_ours = || path.is_file() && fs::read_to_string(&path).is_ok_and(|page| page.contains(TITLE_END));
     ensure!(!path.exists() || is_ours(), "{} was not written by Faultline; move it away", path.display());
-    super::save(folder, INDEX, &Index::of(folder)?.render()?)
+    Ok(())
 }
 
 /// Notes in `folder` the runs that were asked for and have no verdict yet, by the names of their folders. Every index
@@ -93,7 +97,11 @@ pub struct FaultSummary {
 
 impl Index {
     fn of(root: &Path) -> Result<Index> {
-        let mut entries = entries_in(root, root).with_context(|| format!("can't read {}", root.display()))?;
+        let entry = |RunFolder { path, absence }| match absence {
+            Some(why) => Entry::with(root, &path, Err(why.into())),
+            None => Entry::of(root, &path),
+        };
+        let mut entries = Vec::from_iter(RunFolder::all_beneath(root)?.into_iter().map(entry));
         ensure!(
             !entries.is_empty(),
             "{} holds no result; give the folder of a run, or of several",
@@ -170,65 +178,4 @@ impl Summary {
         let why = self.reasons.first().map(|reason| reason.why.as_str()).or(qualification);
         why.map(|why| capitalised(&clip(why, 200))).unwrap_or_default()
     }
-}
-
-fn is_run(folder: &Path) -> bool {
-    holds_result(folder) || RunDir::at(folder).exists()
-}
-
-/// Whether a command meant to put results there. A run on a fleet writes nothing else until it is fetched.
-fn is_claimed_for_results(folder: &Path) -> bool {
-    let marker = folder.join(MARKER);
-    marker.symlink_metadata().is_ok_and(|file| file.is_file() && file.len() <= MAX_MARKER_BYTES)
-        && fs::read_to_string(marker)
-            .is_ok_and(|text| matches!(text.lines().next(), Some(FOR_RUNS | FOR_CHECK)))
-}
-
-/// A folder that lies deeper than `depth` is not searched, and may hold runs.
-fn may_have_runs(folder: &Path, depth: usize) -> bool {
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    is_run(folder)
-        || is_claimed_for_results(folder)
-        || entries.any(|entry| {
-            if depth > 1 { may_have_runs(&entry.path(), depth - 1) } else { entry.path().is_dir() }
-        })
-}
-
-fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let leads_out = || Some(!path.canonicalize().ok()?.starts_with(root.canonicalize().ok()?));
-        if path.is_symlink() && leads_out() != Some(false) {
-            // A link in a folder from someone else must not bring this machine's results into the page. It has a row
-            // if it may hide any, or a night could appear to have only passes.
-            if may_have_runs(&path, LINK_DEPTH) {
-                let why = "It is a link that leads out of this folder, and is not followed.";
-                found.push(Entry::with(root, &path, Err(why.into())));
-            }
-        } else if is_run(&path) {
-            found.push(Entry::of(root, &path));
-        } else if path.is_dir() && !path.is_symlink() {
-            // What a link leads to within the root is found by its own path.
-            let beneath = entries_in(root, &path)?;
-            if beneath.is_empty() && is_claimed_for_results(&path) {
-                let why = "It is still under way, or its command ended before it had a verdict.";
-                found.push(Entry::with(root, &path, Err(why.into())));
-            }
-            found.extend(beneath);
-        }
-    }
-    if folder.join(NOT_RUN).is_file() {
-        ensure!(
-            !folder.join(NOT_RUN).is_symlink(),
-            "{} is a link, and is not read",
-            folder.join(NOT_RUN).display()
-        );
-        let names: Vec<String> =
-            serde_json::from_slice(&history::read_in(folder, NOT_RUN)?).context(NOT_RUN)?;
-        let paths = names.iter().map(|name| folder.join(name)).filter(|path| !is_run(path));
-        let why = "It has not been run, or it could not start. That counts as invalid.";
-        found.extend(paths.map(|path| Entry::with(root, &path, Err(why.into()))));
-    }
-    Ok(found)
 }

@@ -61,7 +61,8 @@ pub fn shown<'a>(sighting: &'a Sighting) -> &'a [Request] {
 
 impl KeyHistory {
     pub fn of(sighting: &Sighting, names: &Names, run: &Run, faults: &InjectedFaults) -> Option<KeyHistory> {
-        let suspects = &sighting.suspects[..sighting.suspects.len().min(MAX_SUSPECTS)];
+        let mut suspects = Vec::from_iter(sighting.suspects.iter().take(MAX_SUSPECTS));
+        suspects.sort_by_key(|suspect| suspect.fault.span.from.0);
         let mut rows = Vec::new();
         for fault in suspects.iter().map(|suspect| suspect.fault) {
             let (from, length) = (fault.span.from, words::nanos(fault.span.until.0 - fault.span.from.0));

@@ -22,6 +22,7 @@ mod chronology;
 mod code_coverage;
 mod damage;
 mod drawings;
+mod experiments;
 mod failures;
 mod faults;
 mod groups;
@@ -30,6 +31,7 @@ mod index;
 mod key_history;
 mod logs;
 mod markup;
+mod nights;
 mod overview;
 mod page;
 mod phrase;
@@ -45,6 +47,7 @@ mod words;
 pub use code_coverage::{CODE_COVERAGE, write_code_coverage};
 pub(crate) use hunt::write_hunt;
 pub use index::{FOR_CHECK, FOR_RUNS, MARKER, MAX_MARKER_BYTES, note_not_run, write_index};
+pub use nights::write_nights;
 
 /// The page's name in a result's folder.
 pub const FILE: &str = "report.html";

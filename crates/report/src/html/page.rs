@@ -8,11 +8,12 @@ use plan::FaultKind;
 use verdict::{ToleratedAnomalies, Verdict};
 
 use crate::html::charts::Charts;
+use crate::html::experiments::Findings;
 use crate::html::failures::{Failure, failures};
 use crate::html::faults::{Bands, Family, families};
 use crate::html::groups::Groups;
 use crate::html::logs::Logs;
-use crate::html::markup::{Budget, Shortlist};
+use crate::html::markup::{Budget, Html, Shortlist};
 use crate::html::overview::{Overview, Sign};
 use crate::html::promises::{Promise, Standing, promises};
 use crate::html::sighting::Sighting;
@@ -28,6 +29,7 @@ const ENDINGS_BUDGET: Budget = Budget(100_000);
 pub struct Page<'a> {
     overview: Overview,
     promises: [Promise; 5],
+    experiments: Option<Html>,
     groups: Groups,
     /// Violations that the result counts and does not list.
     unlisted: u64,
@@ -77,6 +79,7 @@ impl<'a> Page<'a> {
         Page {
             overview: Overview::of(source, &sightings),
             promises: promises(source),
+            experiments: Findings::of(source).map(|findings| Html::of(&findings)),
             unlisted: run_verdict.keys().violated.saturating_sub(run_verdict.violations().len() as u64),
             failures: source.run().map(|run| failures(run, &mut Logs::of(source))).unwrap_or_default(),
             commands: commands(source),
@@ -139,6 +142,8 @@ fn commands(source: &Source) -> Vec<(String, &'static str)> {
         }),
         (run.filter(|run| !run.result.failures.is_empty()))
             .map(|_| ("faultline shrink .".into(), "Find the fewest faults that make it fail this way")),
+        (run.filter(|run| !run.result.failures.is_empty() && run.result.trace.is_some()))
+            .map(|_| ("faultline explain .".into(), "Test by experiment which faults mattered, and when")),
         run.map(|_| ("faultline run plan.toml".into(), "Run again, from the same plan and seed")),
     ];
     commands.into_iter().flatten().collect()

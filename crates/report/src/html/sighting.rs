@@ -1,15 +1,11 @@
-//! When each violation was observed, and which fault it is attributed to.
+//! When each violation was observed, and what was being done to the store then.
 //!
-//! The last fault before a bad read is a poor guess, since a key that was damaged by one fault may not be read until
-//! five others have passed. But the true cause is among the suspects of nearly every witness, while the others vary. So
-//! the kind of fault that the most witnesses suspect gets all of those, then the next kind gets what is left, and so on.
-//! Without the key's requests to go by, a witness suspects every fault that it spans.
+//! None of this names a cause. A run has a fault in force for most of its time, so some fault is near every witness, and only
+//! [an experiment](super::experiments) can tell whether it mattered.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use history::{Moment, NodeId, Op, jsonl};
-use plan::FaultKind;
 use record::Record;
 use verdict::Violation;
 use verdict::causes::{KeyRequests, Suspect, Witness};
@@ -27,7 +23,7 @@ pub struct Sighting<'a> {
     pub setting: Setting,
     /// Empty if the record was not read for this violation.
     pub key: KeyRequests,
-    /// The likeliest first.
+    /// The faults that touched the key's requests, the most closely first.
     pub suspects: Vec<Suspect<'a>>,
 }
 
@@ -35,7 +31,7 @@ pub struct Sighting<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Setting {
     BeforeAnyFault,
-    Across(FaultKind),
+    AcrossFaults,
     Uncounted,
     BetweenFaults,
     /// A history file does not say.
@@ -50,7 +46,6 @@ impl<'a> Sighting<'a> {
         if let Some(record) = source.run().and_then(|_| Record::in_run_folder(&source.folder).ok()) {
             trace(&mut sightings, &record, bands, featured);
         }
-        blame(&mut sightings, bands);
         sightings
     }
 
@@ -66,7 +61,9 @@ impl<'a> Sighting<'a> {
             suspects: Vec::new(),
         };
         if source.run().is_some() && !sighting.ops.is_empty() {
-            sighting.setting = if bands.any_uncounted_during(&sighting.stretch()) {
+            sighting.setting = if bands.during(&sighting.stretch()).next().is_some() {
+                Setting::AcrossFaults
+            } else if bands.any_uncounted_during(&sighting.stretch()) {
                 Setting::Uncounted
             } else if bands.any_fault_by(sighting.shown()) {
                 Setting::BetweenFaults
@@ -92,16 +89,13 @@ impl<'a> Sighting<'a> {
         self.ops.last()?.node
     }
 
-    /// The likeliest fault of the kind that the violation is attributed to, or else the first.
+    /// The fault that touched the key most closely, or else the first that the witness spans.
     pub fn suspect<'b>(&self, bands: &'b Bands) -> Option<&'b Band<'b>> {
         let rank = |band: &&Band| {
             let is_it = |suspect: &Suspect| std::ptr::eq(suspect.fault.injection, band.injection);
             self.suspects.iter().position(is_it).unwrap_or(usize::MAX)
         };
-        bands
-            .during(&self.stretch())
-            .filter(|band| self.setting == Setting::Across(band.kind()))
-            .min_by_key(rank)
+        bands.during(&self.stretch()).min_by_key(rank)
     }
 
     /// Sorts the clearest first: those with the fewest operations, closest together.
@@ -127,39 +121,13 @@ fn trace<'a>(sightings: &mut [Sighting<'a>], record: &Record, bands: &Bands<'a>,
     }
 }
 
-fn blame(sightings: &mut [Sighting], bands: &Bands) {
-    let suspected = |sighting: &Sighting| match Suspect::leading(&sighting.suspects) {
-        [] => bands.during(&sighting.stretch()).map(Band::kind).collect(),
-        leading => leading.iter().map(|suspect| suspect.fault.kind()).collect(),
-    };
-    let mut open: Vec<(Vec<FaultKind>, _)> = sightings.iter_mut().map(|it| (suspected(it), it)).collect();
-    while let Some(kind) = commonest(&open) {
-        for (_, sighting) in open.extract_if(.., |(kinds, _)| kinds.contains(&kind)) {
-            sighting.setting = Setting::Across(kind);
-        }
-    }
-}
-
-/// Of kinds that are suspected equally often, the one that most often ranks first.
-fn commonest(open: &[(Vec<FaultKind>, &mut Sighting)]) -> Option<FaultKind> {
-    let mut counts = BTreeMap::<FaultKind, (u64, u64)>::new();
-    for (kinds, sighting) in open {
-        let likeliest = sighting.suspects.first().map(|suspect| suspect.fault.kind());
-        for &kind in BTreeSet::from_iter(kinds) {
-            let (suspected, first) = counts.entry(kind).or_default();
-            (*suspected, *first) = (*suspected + 1, *first + u64::from(likeliest == Some(kind)));
-        }
-    }
-    counts.into_iter().max_by_key(|&(_, count)| count).map(|(kind, _)| kind)
-}
-
 impl Setting {
     /// Completes a phrase such as "3 stale reads …".
     pub fn words(self) -> String {
         match self {
             Setting::BeforeAnyFault => "before any fault".into(),
-            Setting::Across(kind) => format!("around {kind} faults"),
-            Setting::Uncounted => "around a fault that was unplanned or does not count".into(),
+            Setting::AcrossFaults => "with faults in force".into(),
+            Setting::Uncounted => "during a fault that was unplanned or does not count".into(),
             Setting::BetweenFaults => "with no fault in force".into(),
             Setting::Unknown => String::new(),
         }

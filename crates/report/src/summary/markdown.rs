@@ -19,6 +19,7 @@ pub fn of_one(subject: Subject) -> String {
     let reasons = run_verdict.reasons().iter().take(MAX_REASONS);
     let mut rows = vec![["Checked".to_owned(), run_verdict.totals()]];
     rows.extend(subject.run.into_iter().flat_map(figures));
+    rows.extend(subject.run.and_then(|result| result.run.build.clone()).map(|build| ["Build".into(), build]));
     rows.extend(
         subject.run.and_then(|result| result.run.describe_vars()).map(|vars| ["Variables".into(), vars]),
     );

@@ -24,7 +24,7 @@ fn the_worst_night_fits_in_five_megabytes_and_keeps_what_matters() {
 }
 
 #[test]
-fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
+fn without_an_experiment_no_kind_of_fault_is_blamed() {
     let mut night = Night::lasting(60.0, "violation");
     for (kind, at) in [("pause", 10.0), ("power-loss", 20.0), ("kill", 30.0), ("pause", 40.0)] {
         night.fault(kind, at, true, "");
@@ -42,8 +42,9 @@ fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
         groups
             .map(|title| title.replace(r#"lost an acknowledged write <span class="aside">"#, ""))
             .collect::<Vec<_>>(),
-        ["1 key before any fault", "5 keys around power-loss faults", "1 key with no fault in force"]
+        ["1 key before any fault", "5 keys with faults in force", "1 key with no fault in force"]
     );
+    assert!(html.contains("names no cause") && !html.contains(r#"id="experiments""#));
 }
 
 #[test]

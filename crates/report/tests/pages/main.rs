@@ -3,5 +3,7 @@
 
 mod browser;
 mod content;
+mod experiments;
+mod fleet;
 mod night;
 mod reading;

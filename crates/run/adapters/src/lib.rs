@@ -30,6 +30,7 @@ mod request;
 mod retries;
 mod saved_keys;
 mod target;
+mod unfinished_frames;
 mod watch;
 mod weak_reads;
 mod zookeeper;

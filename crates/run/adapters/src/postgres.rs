@@ -15,12 +15,14 @@ use history::transaction::{Reply, Step, StepResult};
 use history::{GroupCall, GroupReply, NodeId, Value};
 use parking_lot::Mutex;
 use plan::PostgresIsolation;
+use tokio::net::TcpStream;
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Config, Error, NoTls, Row};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::request::key_number;
+use crate::unfinished_frames::{POSTGRES, watched};
 use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, broken_frames, received};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS faultline_lists \
@@ -48,10 +50,11 @@ pub struct Postgres {
 
 impl Postgres {
     async fn dial(&self, node: NodeId) -> anyhow::Result<Connection> {
-        let address = self.target.address(node);
+        let socket = TcpStream::connect(self.target.address(node)).await?;
+        socket.set_nodelay(true)?;
         let mut config = Config::new();
-        config.hostaddr(address.ip()).port(address.port()).user(&self.user).dbname(&self.database);
-        let (client, mut connection) = config.connect(NoTls).await?;
+        config.user(&self.user).dbname(&self.database);
+        let (client, mut connection) = config.connect_raw(watched(socket, POSTGRES), NoTls).await?;
         let begin = match self.isolation {
             PostgresIsolation::ReadCommitted => "BEGIN ISOLATION LEVEL READ COMMITTED",
             PostgresIsolation::RepeatableRead => "BEGIN ISOLATION LEVEL REPEATABLE READ",

@@ -16,6 +16,7 @@ use lapin::options::{
 use lapin::types::{AMQPValue, FieldTable};
 use lapin::{Acker, BasicProperties, Channel, Confirmation, Connection, ConnectionProperties};
 
+use crate::unfinished_frames::{AMQP, Relay};
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 
 const PERSISTENT: u8 = 2;
@@ -31,11 +32,12 @@ impl Rabbitmq {
     async fn open(&self, node: NodeId) -> anyhow::Result<Session> {
         let heartbeat_s = self.target.redelivery.as_secs() / plan::Adapter::RABBITMQ_HEARTBEATS;
         let heartbeat_s = heartbeat_s.clamp(1, u16::MAX.into());
-        let address = format!("amqp://{}/%2f?heartbeat={heartbeat_s}", self.target.address(node));
+        let relay = Relay::to(self.target.address(node), AMQP).await?;
+        let address = format!("amqp://{}/%2f?heartbeat={heartbeat_s}", relay.address);
         let connection = Connection::connect(&address, ConnectionProperties::default()).await?;
         let channel = connection.create_channel().await?;
         channel.confirm_select(ConfirmSelectOptions::default()).await?;
-        Ok(Session { connection, channel, delivery: None })
+        Ok(Session { connection, channel, delivery: None, _relay: relay })
     }
 }
 
@@ -79,6 +81,7 @@ struct Session {
     connection: Connection,
     channel: Channel,
     delivery: Option<Acker>,
+    _relay: Relay,
 }
 
 impl Session {

@@ -36,8 +36,6 @@ pub struct Target {
     pub connections_per_node: u32,
     /// How soon a delivery that nobody acknowledged must be offered again.
     pub redelivery: Duration,
-    /// How many times as fast the store's clocks run.
-    pub speed: u32,
 }
 
 /// The nodes that serve clients now, in order. Clones share the list, so a change reaches the adapter that has one.
@@ -61,14 +59,13 @@ impl Target {
         Target {
             nodes: store.provisioned().map(|node| (address_of(node), store.port).into()).collect(),
             members: Members::new(Topology::founding(store).serving(store)),
-            model: plan.model_for_adapters(),
+            model: workload.model,
             keys: plan.key_bound(),
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
             action_timeout: store.ready.heal.max(workload.timeout),
             connections_per_node: (workload.workers / plan.role_counts().drivers.max(1)).max(1),
             redelivery: workload.redelivery,
-            speed: store.speed.into(),
         }
     }
 

@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zookeeper_client::{Acls, CreateMode, Error, SessionState, Stat};
 
+use crate::unfinished_frames::{Relay, ZOOKEEPER};
 use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
 
 const TOMBSTONE: &[u8] = b"deleted";
@@ -66,8 +67,9 @@ impl Adapter for Zookeeper {
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         let connector =
             zookeeper_client::Client::connector().with_session_timeout(SESSION_TIMEOUT).with_fail_eagerly();
-        let session = connector.connect(&self.target.address(node).to_string()).await?;
-        Ok(Box::new(Session { session, reads: self.reads, mzxid: None }))
+        let relay = Relay::to(self.target.address(node), ZOOKEEPER).await?;
+        let session = connector.connect(&relay.address.to_string()).await?;
+        Ok(Box::new(Session { session, _relay: relay, reads: self.reads, mzxid: None }))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -77,6 +79,7 @@ impl Adapter for Zookeeper {
 
 struct Session {
     session: zookeeper_client::Client,
+    _relay: Relay,
     reads: ZookeeperReads,
     /// The zxid of the last change to the znode that was last read or written, if it exists.
     mzxid: Option<u64>,

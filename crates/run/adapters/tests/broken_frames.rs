@@ -25,7 +25,6 @@ fn target(server: &TcpListener, model: Model) -> Target {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::from_secs(60),
-        speed: 1,
     }
 }
 
@@ -181,11 +180,13 @@ async fn kafka() {
 
 #[tokio::test]
 async fn postgres() {
-    // An unknown tag, one that is out of place, a length that is shorter than its own field, and a reply that is cut off.
-    let replies: [(&[u8], bool); 4] = [
+    // An unknown tag, one that is out of place, a length that is shorter than its own field, one that is too great, and a
+    // reply that is cut off.
+    let replies: [(&[u8], bool); 5] = [
         (b"\x7f\0\0\0\x05I", true),
         (b"d\0\0\0\x05I", true),
         (b"C\0\0\0\x02", true),
+        (b"C\0\0\0\x4aBEGIN\0Z\0\0\0\x05T", true),
         (b"C\0\0\0\x0aBE", false),
     ];
     for (reply, is_damaged) in replies {
@@ -247,6 +248,7 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const GOAWAY: u8 = 7;
 
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
@@ -264,21 +266,31 @@ fn grpc_reply(stream: u32, status: &[u8], body: &[u8]) -> [Vec<u8>; 3] {
 
 /// `reply` is given the call's stream and the next of `bodies`.
 async fn etcd_loses_by(model: Model, bodies: &[&[u8]], reply: impl Fn(u32, &[u8]) -> Vec<u8>) -> bool {
-    loses_reply("etcd", model, async |socket| {
-        socket.read_exact(&mut [0; 24]).await.unwrap();
-        socket.write_all(&frame(SETTINGS, 0, 0, b"")).await.unwrap();
-        let mut bodies = bodies.iter().peekable();
-        while bodies.peek().is_some() {
-            let (head, _flags) = (socket.read_u32().await.unwrap(), socket.read_u8().await.unwrap());
-            let stream = socket.read_u32().await.unwrap();
-            let (length, kind) = (head as usize >> 8, head as u8);
-            socket.read_exact(&mut vec![0; length]).await.unwrap();
-            if let Some(body) = bodies.next_if(|_| kind == DATA && length > 0) {
-                socket.write_all(&reply(stream, body)).await.unwrap();
-            }
+    loses_reply("etcd", model, async |socket| serve_grpc(socket, bodies, &reply).await).await
+}
+
+async fn serve_grpc(
+    socket: &mut BufReader<TcpStream>,
+    bodies: &[&[u8]],
+    reply: impl Fn(u32, &[u8]) -> Vec<u8>,
+) {
+    socket.read_exact(&mut [0; 24]).await.unwrap();
+    socket.write_all(&frame(SETTINGS, 0, 0, b"")).await.unwrap();
+    let mut bodies = bodies.iter().peekable();
+    while bodies.peek().is_some() {
+        let (kind, stream, length) = next_frame(socket).await;
+        if let Some(body) = bodies.next_if(|_| kind == DATA && length > 0) {
+            socket.write_all(&reply(stream, body)).await.unwrap();
         }
-    })
-    .await
+    }
+}
+
+/// Its type, stream and length.
+async fn next_frame(socket: &mut BufReader<TcpStream>) -> (u8, u32, usize) {
+    let (head, _flags) = (socket.read_u32().await.unwrap(), socket.read_u8().await.unwrap());
+    let (stream, length) = (socket.read_u32().await.unwrap(), head as usize >> 8);
+    socket.read_exact(&mut vec![0; length]).await.unwrap();
+    (head as u8, stream, length)
 }
 
 /// A gRPC message is a flag for compression, a length in 4 bytes, and Protobuf.
@@ -391,6 +403,15 @@ async fn zookeeper_loses(reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
 }
 
 async fn zookeeper_loses_with(trailer: &[u8], reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
+    zookeeper_loses_by(|number| [zookeeper_frame(&reply(number)), trailer.to_vec()].concat()).await
+}
+
+fn zookeeper_frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_be_bytes(), body].concat()
+}
+
+/// The `reply` has its own length.
+async fn zookeeper_loses_by(reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
     const HANDSHAKE: i32 = 0;
     const PING: i32 = -2;
     loses_reply("zookeeper", Model::Register, async |socket| {
@@ -401,19 +422,12 @@ async fn zookeeper_loses_with(trailer: &[u8], reply: impl Fn([u8; 4]) -> Vec<u8>
             let mut request = vec![0; socket.read_u32().await.unwrap() as usize];
             socket.read_exact(&mut request).await.unwrap();
             let number = *request.first_chunk().unwrap();
-            let (body, is_last) = match i32::from_be_bytes(number) {
-                HANDSHAKE => (session.clone(), false),
-                PING => ([&number[..], &[0; 12]].concat(), false),
-                _ => (reply(number), true),
+            let body = match i32::from_be_bytes(number) {
+                HANDSHAKE => session.clone(),
+                PING => [&number[..], &[0; 12]].concat(),
+                _ => return socket.write_all(&reply(number)).await.unwrap(),
             };
-            let trailer = if is_last { trailer } else { b"" };
-            socket
-                .write_all(&[&(body.len() as u32).to_be_bytes(), &body[..], trailer].concat())
-                .await
-                .unwrap();
-            if is_last {
-                return;
-            }
+            socket.write_all(&zookeeper_frame(&body)).await.unwrap();
         }
     })
     .await
@@ -452,8 +466,12 @@ async fn the_reference_stores_bytes_are_reported_although_no_request_is_waiting(
     let _alone = ONE_AT_A_TIME.lock().await;
     for multiplex in [true, false] {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let adapter =
-            open(&plan::Adapter::Refstore { multiplex }, target(&server, Model::Register), None).unwrap();
+        let adapter = open(
+            &plan::Adapter::Refstore { multiplex: Some(multiplex) },
+            target(&server, Model::Register),
+            None,
+        )
+        .unwrap();
         let (report, reports) = std::sync::mpsc::channel();
         adapter.report_failures_to(Box::new(move |failure| drop(report.send(failure))));
         let mut client = adapter.connect(NodeId(0)).await.unwrap();
@@ -477,6 +495,49 @@ async fn a_reply_whose_length_is_too_great_is_lost() {
 
 /// A reply's JSON holds no line's end either.
 #[tokio::test]
-async fn known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost() {
+async fn a_nats_message_whose_length_is_too_great_is_lost() {
     assert!(nats_loses(|inbox| format!("MSG {inbox} 0 20\r\n{{}}\r\n")).await);
+}
+
+#[tokio::test]
+async fn a_frame_whose_length_is_too_great_is_lost_below_each_library() {
+    assert!(rabbitmq_loses(b"\x01\0\x01\0\0\0\x45\0\x3c\0\x48\0\xce").await);
+    assert!(zookeeper_loses_by(|number| [&[0, 0, 1, 84][..], &number, &[0; 80]].concat()).await);
+    let long_body = |stream, body: &[u8]| {
+        let mut frames = grpc_reply(stream, b"\x88", body);
+        frames[1][1] = 1;
+        frames.concat()
+    };
+    assert!(etcd_loses_by(Model::Register, &[EMPTY_MESSAGE], long_body).await);
+}
+
+/// Any prefix of a trailer's fields is a whole trailer, so only the store's silence shows this damage.
+#[tokio::test]
+async fn an_etcd_trailer_whose_length_is_too_great_is_lost_when_its_client_gives_up() {
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let choice = serde_json::from_str(r#"{"kind": "etcd"}"#).unwrap();
+    let adapter = open(&choice, target(&server, Model::Register), None).unwrap();
+    let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    adapter.report_failures_to(Box::new(move |failure| drop(report.send(failure))));
+    let read =
+        async { adapter.connect(NodeId(0)).await.unwrap().perform(Request::Read { key: Key(0) }).await };
+    let answer = async {
+        let mut socket = BufReader::new(server.accept().await.unwrap().0);
+        // The client's answer to the ping shows that it has read the reply too.
+        serve_grpc(&mut socket, &[EMPTY_MESSAGE], |stream, body| {
+            let mut frames = grpc_reply(stream, b"\x88", body);
+            frames[2][1] = 1;
+            [frame(PING, 0, 0, &[0; 8]), frames.concat()].concat()
+        })
+        .await;
+        while next_frame(&mut socket).await.0 != PING {}
+        socket
+    };
+    let _still_open = tokio::select! {
+        outcome = read => panic!("{outcome:?}"),
+        socket = answer => socket,
+    };
+    let failure = timeout(Duration::from_secs(60), reports.recv()).await.unwrap().unwrap();
+    assert!(failure.lost_reply && failure.what.contains("stated length"), "{failure}");
 }

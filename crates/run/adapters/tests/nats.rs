@@ -73,7 +73,6 @@ async fn bucket(read_error: Value) -> anyhow::Result<std::sync::Arc<dyn adapters
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::ZERO,
-        speed: 1,
     };
     tokio::spawn(async move {
         while let Ok((client, _)) = server.accept().await {
@@ -123,7 +122,6 @@ async fn send_unacknowledged(retention: Option<Duration>) -> (Value, usize) {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::ZERO,
-        speed: 1,
     };
     let (mut config, mut publishes) = (Value::Null, 0);
     let serve = async {
@@ -185,7 +183,6 @@ async fn client_of_a_scripted_log() -> (Box<dyn Client>, Requests, broadcast::Se
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::ZERO,
-        speed: 1,
     };
     let ((request, requests), replies) =
         (mpsc::unbounded_channel(), broadcast::Sender::<(String, Value)>::new(8));

@@ -27,7 +27,6 @@ fn target_for(model: Model) -> Target {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::from_secs(1),
-        speed: 1,
     }
 }
 

@@ -26,7 +26,6 @@ fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery,
-        speed: 1,
     };
     open(&plan::Adapter::Rabbitmq {}, target, None)
 }

@@ -43,7 +43,6 @@ async fn received_by(
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::from_secs(60),
-        speed: 1,
     };
     let adapter = open(target);
     let operate = async { adapter.connect(NodeId(0)).await.unwrap().perform_call(Key(0), &call).await };

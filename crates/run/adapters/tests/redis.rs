@@ -55,7 +55,6 @@ async fn connect(address: SocketAddr, primary: SocketAddr) -> Box<dyn Client> {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::ZERO,
-        speed: 1,
     };
     let choice = plan::Adapter::RedisSentinel { primary: "main".into(), sentinel_port: primary.port() };
     open(&choice, target, None).unwrap().connect(NodeId(0)).await.unwrap()

@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
-const REFSTORE: plan::Adapter = plan::Adapter::Refstore { multiplex: false };
+const REFSTORE: plan::Adapter = plan::Adapter::Refstore { multiplex: None };
 const READ: Request = Request::Read { key: Key(7) };
 
 fn server() -> RemoteAdapters {
@@ -37,7 +37,6 @@ fn target(nodes: Vec<SocketAddr>) -> Target {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: Duration::ZERO,
-        speed: 1,
     }
 }
 

@@ -35,7 +35,6 @@ async fn is_ready(modes: &[&'static str]) -> bool {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery: second,
-        speed: 1,
     };
     let zookeeper = plan::Adapter::Zookeeper { reads: ZookeeperReads::Plain };
     open(&zookeeper, target, None).unwrap().prepare().await.is_ok()

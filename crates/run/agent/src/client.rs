@@ -175,6 +175,18 @@ impl Agent {
         self.ask(SaveDisk(node, limit)).await
     }
 
+    /// As [`Self::save_disk`] for a store that runs on, under no fault. Also keeps its [stacks](results::saved_stacks()) if
+    /// asked, unless that has been done.
+    pub async fn keep_evidence(&self, node: NodeId, limit: u64, with_stacks: bool) -> anyhow::Result<()> {
+        // It changes nothing, so a fence need not wait for it.
+        Self { command: None, ..self.clone() }.ask(KeepEvidence(node, limit, with_stacks)).await
+    }
+
+    /// As [`Sandbox::stop_tracing`](sandbox::Sandbox::stop_tracing).
+    pub async fn stop_tracing(&self, node: NodeId) -> anyhow::Result<()> {
+        self.ask(StopTracing(node)).await
+    }
+
     /// As [`Self::save_disk`], into [`results::FINAL_DISKS`].
     pub async fn save_final_disk(&self, node: NodeId, limit: u64) -> anyhow::Result<()> {
         self.ask(SaveFinalDisk(node, limit)).await

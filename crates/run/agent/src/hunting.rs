@@ -2,9 +2,10 @@
 //!
 //! A machine that is lent to a hunt has one *hunter*, a process with no privileges that makes runs as a user's command
 //! would. For each run the agent starts a local agent, with its own authority and its own embedded coordination store.
-//! So a hunt's runs put no load on etcd, and none of their processes holds a key of the fleet.
+//! So a hunt's runs put no load on etcd, and none of their processes holds a key of the fleet. For a simulated run the
+//! agent starts a supervisor instead, which has no key and no network.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use verdict::RunDir;
 
 use crate::reservation::ClaimClient;
-use crate::{Agent, Bundle, Shipment};
+use crate::{Agent, Bundle, RelativePath, Shipment};
 
 /// Recomputes the hunt's loan.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +55,39 @@ pub(crate) struct OpenCluster(pub u64);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClusterEnding(pub u64);
 
+/// Makes the folder of the simulated run of this number, with these `files` in [`SIMULATED_FILES`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenSimulation {
+    pub number: u64,
+    pub files: Bundle,
+}
+
+/// Starts a supervisor for the simulated run of this number, or for its replay or its control, once the last has ended.
+#[derive(Serialize, Deserialize)]
+pub struct Supervise {
+    pub number: u64,
+    pub run: RunId,
+    /// The folder that has the inputs, within that run's.
+    pub within: RelativePath,
+    /// Whether the nodes start from saved disks.
+    pub unpacks_disks: bool,
+}
+
+/// If it `cancels`, the supervisor is asked to end its run in good order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WatchSupervisor {
+    pub number: u64,
+    pub cancels: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SupervisorState {
+    /// The latest line of its output.
+    pub line: String,
+    /// `Some` once it has ended, with an error if it did not exit with 0.
+    pub ending: Option<Result<(), String>>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CloseCluster {
     pub number: u64,
@@ -73,6 +107,9 @@ pub(crate) struct ListRuns {
 /// How every hunt's id begins.
 pub const ID_PREFIX: &str = "hunt-";
 
+/// Where a simulated run's folder has the files that it ships.
+pub const SIMULATED_FILES: &str = "simulation/files";
+
 /// Only a hunter's own agent is asked, but its machine may be saturated.
 const SLOW: Duration = Duration::from_secs(90);
 
@@ -83,6 +120,9 @@ rpc::requests! {
     StartHunter => (), within Duration::from_secs(600);
     OpenCluster => (Location, Credentials), within SLOW;
     ClusterEnding => Option<String>, within SLOW;
+    OpenSimulation => (), within SLOW;
+    Supervise => (), within SLOW;
+    WatchSupervisor => SupervisorState, within SLOW;
     CloseCluster => (), within SLOW;
     HandIn => BTreeSet<u64>, within Duration::from_secs(15);
     ListRuns => BTreeSet<u64>, within Duration::from_secs(10);
@@ -97,7 +137,13 @@ pub(crate) fn prefix_of_runs(hunt: &RunId) -> String {
     format!("h{:.12}-", hunt.as_str().trim_start_matches(ID_PREFIX))
 }
 
-pub(crate) fn number_of_run(hunt: &RunId, run: &RunId) -> Option<u64> {
+/// Whether the id is one that [`id_of_run`] gives. A run of its own has a random one, with no hyphen.
+pub fn is_run_of_a_hunt(run: &RunId) -> bool {
+    let parts = run.as_str().strip_prefix('h').and_then(|rest| rest.split_once('-'));
+    parts.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
+}
+
+pub fn number_of_run(hunt: &RunId, run: &RunId) -> Option<u64> {
     run.as_str().strip_prefix(&prefix_of_runs(hunt))?.parse().ok()
 }
 
@@ -145,6 +191,16 @@ impl HunterAssignment {
     }
 }
 
+/// What an agent tells a simulation's supervisor, as one line on its standard input. The supervisor needs privilege only to
+/// start the simulator, and all that it uses for that is here. It reads nothing of the team's before its `isolation`.
+#[derive(Serialize, Deserialize)]
+pub struct SupervisorAssignment {
+    pub host: sandbox::Host,
+    pub shipped: BTreeMap<String, PathBuf>,
+    pub unpacks_disks: bool,
+    pub isolation: Isolation,
+}
+
 /// Changes a hunt's loan, through any agent of the hunt's build.
 pub struct Borrower(ClaimClient);
 
@@ -185,6 +241,18 @@ impl Agent {
 
     pub async fn cluster_ending(&self, number: u64) -> Result<Option<String>> {
         self.ask(ClusterEnding(number)).await
+    }
+
+    pub async fn open_simulation(&self, number: u64, files: Bundle) -> Result<()> {
+        self.ask(OpenSimulation { number, files }).await
+    }
+
+    pub async fn supervise(&self, request: Supervise) -> Result<()> {
+        self.ask(request).await
+    }
+
+    pub async fn watch_supervisor(&self, number: u64, cancels: bool) -> Result<SupervisorState> {
+        self.ask(WatchSupervisor { number, cancels }).await
     }
 
     /// Returns once every process of the run is gone.

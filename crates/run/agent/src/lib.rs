@@ -23,9 +23,9 @@ pub mod serving {
     pub use crate::log_span::LogIndexer;
     pub use crate::request::{
         Act, Admit, AwaitFiring, CheckHealth, Connect, Cost, DateLogs, Describe, DescribeFor,
-        DescribeSimulation, ForRun, Install, ListFiles, MeasureDisk, Probe, ProbeNetwork, Processes,
-        SaveDisk, SaveFinalDisk, SavedExits, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf,
-        TakeTrace,
+        DescribeSimulation, ForRun, Install, KeepEvidence, ListFiles, MeasureDisk, Probe, ProbeNetwork,
+        Processes, SaveDisk, SaveFinalDisk, SavedExits, SetNetwork, Start, StatusOf, Statuses, Stop,
+        SurvivingStateOf, TakeTrace, TakeTurn,
     };
     pub use crate::server::disks::{Extent, save_archive};
     pub use crate::server::fence::Fences;
@@ -48,6 +48,6 @@ pub use request::{
 pub use reservation::{Reservation, Survey};
 pub use server::{
     ArchiveStore, Config, Folders, HealthLimits, Retention, may_hold_a_finding, serve,
-    set_earlier_files_aside, termination,
+    set_earlier_files_aside, set_false_start_aside, termination,
 };
 pub use shipping::Shipment;

@@ -171,8 +171,10 @@ impl Local {
             retention: Default::default(),
             limits: Default::default(),
         };
-        tokio::try_join!(server::serve(config, stop), async { timeout(START_LIMIT, announce(&store)).await? })
-            .map(drop)
+        tokio::try_join!(server::serve(config, Box::pin(stop)), async {
+            timeout(START_LIMIT, announce(&store)).await?
+        })
+        .map(drop)
     }
 }
 

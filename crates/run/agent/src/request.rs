@@ -73,7 +73,6 @@ pub struct NewNode {
     pub disk: Disk,
     pub settable_clock: bool,
     pub variable_clock_rate: bool,
-    pub speed: Option<sandbox::ClockSpeed>,
     pub port: Option<u16>,
     pub limits: Limits,
     /// Whether the node reuses the [disk](SurvivingState::Disk) of its previous incarnation. If that is gone,
@@ -147,10 +146,6 @@ impl NewNode {
             disk,
             settable_clock,
             variable_clock_rate: kinds.contains(&FaultKind::ClockRate),
-            speed: plan
-                .store
-                .clock_origin
-                .map(|origin| sandbox::ClockSpeed { factor: plan.store.speed, origin }),
             port: Some(plan.store.port),
             limits: limits_of(plan),
             keeps_disk: false,
@@ -185,7 +180,6 @@ fn disk_of(plan: &Plan) -> Disk {
         survival,
         sync_latency,
         eviction: eviction_of(plan),
-        speed: plan.store.speed,
     })
 }
 
@@ -305,6 +299,8 @@ arguments! {
     DescribeSimulation;
     DateLogs(Time);
     SaveDisk(NodeId, u64);
+    KeepEvidence(NodeId, u64, bool);
+    StopTracing(NodeId);
     SaveFinalDisk(NodeId, u64);
     ExportShared(u64);
     ImportShared(u64, bytes::Bytes);
@@ -357,6 +353,8 @@ rpc::requests! {
     DescribeSimulation => verdict::SimulationFacts;
     DateLogs => ();
     SaveDisk => (), within SLOW;
+    KeepEvidence => (), within SLOW;
+    StopTracing => (), within SLOW;
     SaveFinalDisk => (), within SLOW;
     ExportShared => bytes::Bytes, within SLOW;
     ImportShared => (), within SLOW;

@@ -43,6 +43,6 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
         tokio::time::sleep(Duration::from_secs(300)).await;
         kept_its_port = TcpListener::bind(listen).is_err();
     };
-    serve(config, stop).await.unwrap();
+    serve(config, Box::pin(stop)).await.unwrap();
     assert!(kept_its_port, "it gave up, or let go of its port");
 }

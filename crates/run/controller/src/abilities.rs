@@ -28,10 +28,7 @@ pub(crate) fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
 
 /// What the plan needs of its nodes' machines whatever its faults, each with the field that asks for it.
 pub(crate) fn standing_needs(plan: &Plan) -> impl Iterator<Item = (Ability, &'static str)> {
-    let speed = plan.store.is_at_speed().then_some((Ability::Clock, "store.speed"));
-    speed
-        .into_iter()
-        .chain((!plan.network.directed_links().is_empty()).then_some((Ability::Delay, "network")))
+    (!plan.network.directed_links().is_empty()).then_some((Ability::Delay, "network")).into_iter()
 }
 
 /// The error follows the name of the machine.

@@ -127,7 +127,7 @@ impl Run {
         };
         let mut facts = self.last_facts(&facts).await?;
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
-        if !result.failures_to_attach().is_empty() {
+        if !result.failures_to_attach().is_empty() || !result.run_verdict.violations().is_empty() {
             self.gather_failed_nodes(result.failures_to_attach()).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
         }
@@ -347,18 +347,22 @@ impl Run {
         fs::hard_link(from.under(self.run_dir.folder()), to).with_context(|| format!("can't keep {from}"))
     }
 
-    /// Copies the logs and the disks of the failed nodes to the run's folder.
+    /// Copies the nodes' logs and disks to the run's folder, and their stacks if the store has not recovered. What the nemesis
+    /// has kept at the first failure stays.
     async fn gather_failed_nodes(&self, failures: &[StoreFailure]) {
         let failed: BTreeSet<&String> = failures.iter().flat_map(|failure| &failure.nodes).collect();
         let (layout, limit) = (self.machines.layout(), self.run_spec.plan.tester.keep_disks.as_u64());
         let nodes = layout.places.iter().flat_map(|place| place.nodes.iter().map(move |node| (place, *node)));
+        let has_hung = failures.iter().any(|failure| failure.kind == results::StoreFailureKind::NoRecovery);
         // A node that was found crashed has had its disk saved already, before its restart.
-        let saves =
-            nodes.filter(|(_, node)| failed.contains(&node.to_string())).map(async |(place, node)| {
-                self.machines.agent(&place.machine.name)?.save_disk(node, limit).await
-            });
+        let saves = nodes.map(async |(place, node)| {
+            let agent = self.machines.agent(&place.machine.name)?;
+            let saved =
+                if failed.contains(&node.to_string()) { agent.save_disk(node, limit).await } else { Ok(()) };
+            saved.and(agent.keep_evidence(node, self.run_spec.plan.evidence_bytes_per_node(), has_hung).await)
+        });
         for error in join_all(saves).await.into_iter().filter_map(Result::err) {
-            warn!("a failed node's disk was not saved: {error:#}");
+            warn!("some evidence of the failure was not kept: {error:#}");
         }
         self.gather_folders(&[LOGS, results::SAVED_DISKS]).await;
     }

@@ -25,9 +25,11 @@ pub(crate) const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
 /// How long a driver waits for its timed-out requests to arrive. It exceeds the kernel's longest retransmission
 /// timeout, 120 s.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(150);
-/// The most queues that one driver is asked to drain at once, and that all are. A night may have used millions.
-const QUEUES_AT_ONCE: usize = 8192;
-const MAX_PAGE: usize = 500_000;
+/// The most at-least-once queues that one driver is asked to drain at once. Each takes about 40 requests.
+const PROBED_QUEUES_AT_ONCE: usize = 8192;
+/// The most queues that one message lists. A night may have used 2 million FIFO queues, and each page of them takes at
+/// least as long as its longest, so theirs are as large as this allows.
+const QUEUES_A_MESSAGE: usize = 400_000;
 /// A queue's refusals are held against the store only if the same driver has had such a request served by another queue.
 const MIN_QUEUES_A_DRIVER: usize = 16;
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +42,34 @@ pub(crate) struct Scope {
     pub hidden_until: Option<Time>,
 }
 
+/// The time by which the steps of a search have overrun, while the store went on answering.
+#[derive(Default)]
+struct Overruns {
+    /// That of every step but the last. Only a later step has asked every queue after that time.
+    counted: Duration,
+    last: Duration,
+}
+
+impl Overruns {
+    /// Adds up the intervals in which the count of `answers` grew, so that no stall counts.
+    async fn measure<T>(&mut self, step: impl Future<Output = T>, answers: impl Fn() -> u64) -> T {
+        self.counted += std::mem::take(&mut self.last);
+        let count = async {
+            sleep(2 * Search::TIME).await;
+            loop {
+                let before = answers();
+                sleep(PROGRESS_CHECK_INTERVAL).await;
+                self.last += PROGRESS_CHECK_INTERVAL * u32::from(answers() > before);
+            }
+        };
+        tokio::select! {
+            biased;
+            done = step => done,
+            never = count => never,
+        }
+    }
+}
+
 impl Run {
     pub(crate) async fn drain(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
@@ -49,15 +79,16 @@ impl Run {
             return Ok(());
         }
         let (as_of, drivers) = (self.stamp().await?, self.draining_drivers());
-        let page_from = |from: u64| self.queues_from(from, QUEUES_AT_ONCE * drivers.len(), as_of);
-        let (mut page, mut down) = (page_from(0).await?, Vec::new());
+        let page_size = drivers.len() * if redelivers { PROBED_QUEUES_AT_ONCE } else { QUEUES_A_MESSAGE };
+        let list = |from, limit| self.queues_from(from, limit, as_of);
+        let (mut page, mut down) = (page_after(&[], page_size, list).await?, Vec::new());
         if redelivers {
             self.hang_up(false).await?;
         }
-        while let Some(&last) = page.last() {
+        while !page.is_empty() {
             let needed = (page.len() / MIN_QUEUES_A_DRIVER).clamp(1, drivers.len());
             self.drain_page(&page, &drivers[..needed], &mut down).await?;
-            page = page_from(last + 1).await?;
+            page = page_after(&page, page_size, list).await?;
         }
         // One driver searches, and another's consumer could hold what it looks for.
         if redelivers && drivers.len() > 1 && !self.undelivered(self.stamp().await?).await?.is_empty() {
@@ -85,7 +116,7 @@ impl Run {
 
     /// The first queues, from the one numbered `from`, that are the plan's own or had been used `as_of` then.
     async fn queues_from(&self, from: u64, limit: usize, as_of: Time) -> Result<Vec<u64>> {
-        let (plan, limit) = (&self.run_spec.plan, limit.min(MAX_PAGE));
+        let plan = &self.run_spec.plan;
         let question = live_check::UsedQueues { as_of, from, limit };
         let shares =
             Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
@@ -138,6 +169,7 @@ impl Run {
     /// The result is how many each queue still lacks.
     ///
     /// Each step counts for no more than about the time that it should take, so a stall of the tester shortens little.
+    /// A step over thousands of queues takes far longer, and that counts as its [`Overruns`].
     pub(crate) async fn search(&self, scope: &Scope, searched_for: Duration) -> Result<BTreeMap<u64, u64>> {
         let plan = &self.run_spec.plan;
         let redelivery = driver::redelivery_time(&plan.workload);
@@ -145,14 +177,14 @@ impl Run {
         let mut in_vain =
             if scope.hidden_until.is_none() { searched_for.min(limit / 2) } else { Duration::ZERO };
         let (mut fewest, mut undisturbed, mut last_driver) = (None, Duration::ZERO, None);
-        let (mut replacements, mut reset) = (0, Ok(()));
+        let (mut replacements, mut reset, mut overruns) = (0, Ok(()), Overruns::default());
         loop {
             let (round_began, as_of) = (Instant::now(), self.stamp().await?);
             let queues = self.sought(scope, as_of).await?;
             let missing = queues.values().sum();
             let clocks_ahead = scope.hidden_until.map(|at| at.since(as_of)).unwrap_or_default();
             if missing < *fewest.get_or_insert(missing) || !clocks_ahead.is_zero() {
-                (fewest, in_vain) = (Some(missing), Duration::ZERO);
+                (fewest, in_vain, overruns) = (Some(missing), Duration::ZERO, Overruns::default());
             }
             if missing == 0 {
                 return Ok(queues);
@@ -160,7 +192,7 @@ impl Run {
             if std::mem::replace(&mut replacements, self.driver_replacements().await) != replacements {
                 (reset, undisturbed) = (self.reset_client_connections().await, Duration::ZERO);
             }
-            if in_vain >= limit && undisturbed >= redelivery {
+            if in_vain + overruns.counted >= limit && undisturbed >= redelivery {
                 reset.context("the drain failed: a lost driver's connection may hold a missing message, and could not be reset")?;
                 return Ok(queues);
             }
@@ -168,11 +200,12 @@ impl Run {
                 in_vain < 2 * limit,
                 "the drain failed: dequeues kept having an unknown outcome, so a missing message may only be hidden"
             );
-            let left = (clocks_ahead + limit.saturating_sub(in_vain)).as_secs();
+            let left = (clocks_ahead + limit.saturating_sub(in_vain + overruns.counted)).as_secs();
             let waiting = format!("{} (gives up in {left}s)", count(missing, "missing message"));
             let search =
                 Search { keys: queues.into_keys().collect(), waiting, is_early: scope.only.is_some() };
-            let (driver, searched) = self.ask_while_busy(DRIVER, &search).await?;
+            let answered = || self.reports().drivers.values().map(|driver| driver.counts.ok).sum();
+            let (driver, searched) = overruns.measure(self.ask_while_busy(DRIVER, &search), answered).await?;
             let had_unknown_dequeue = match searched {
                 Searched::Yes { had_unknown_dequeue } => had_unknown_dequeue,
                 Searched::No { why } => bail!("the drain failed: {why}"),
@@ -218,6 +251,23 @@ impl Run {
     }
 }
 
+/// The next `size` queues after the `previous` page. `list` gives up to so many queues, from a number on.
+async fn page_after<F>(previous: &[u64], size: usize, list: impl Fn(u64, usize) -> F) -> Result<Vec<u64>>
+where
+    F: Future<Output = Result<Vec<u64>>>,
+{
+    let mut page = Vec::new();
+    loop {
+        let from = page.last().or(previous.last()).map_or(0, |last| last + 1);
+        let limit = QUEUES_A_MESSAGE.min(size - page.len());
+        let listed = list(from, limit).await?;
+        page.extend(&listed);
+        if listed.len() < limit || page.len() == size {
+            return Ok(page);
+        }
+    }
+}
+
 /// Adds up the intervals instead of reading a clock, so that a pause of this process does not count.
 async fn unchanged_for(limit: Duration, counter: impl Fn() -> u64) {
     let (mut last, mut unchanged) = (counter(), Duration::ZERO);
@@ -231,6 +281,35 @@ async fn unchanged_for(limit: Duration, counter: impl Fn() -> u64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn the_pages_have_every_queue_once_and_no_message_lists_too_many() {
+        let queues = Vec::from_iter((0..1_000_000).map(|number| 3 * number));
+        let list = |from: u64, limit: usize| {
+            assert!(limit <= QUEUES_A_MESSAGE);
+            let rest = &queues[queues.partition_point(|&queue| queue < from)..];
+            std::future::ready(Ok(rest[..limit.min(rest.len())].to_vec()))
+        };
+        for size in [PROBED_QUEUES_AT_ONCE, QUEUES_A_MESSAGE, 500_000, 6 * QUEUES_A_MESSAGE] {
+            let mut page = Vec::new();
+            for expected in queues.chunks(size).chain([&[][..]]) {
+                page = page_after(&page, size, list).await.unwrap();
+                assert!(page == expected, "pages of {size}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_step_of_a_search_counts_once_another_has_followed_and_only_while_the_store_answered() {
+        let (mut overruns, began, second) = (Overruns::default(), Instant::now(), Duration::from_secs(1));
+        let answers = || began.elapsed().min(21 * second).as_secs();
+        overruns.measure(sleep(80 * second), answers).await;
+        assert_eq!(overruns.counted, Duration::ZERO);
+        for _ in 0..2 {
+            overruns.measure(sleep(Search::TIME), || began.elapsed().as_millis() as u64).await;
+            assert_eq!(overruns.counted, 20 * second);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_limit_counts_only_the_time_without_progress() {

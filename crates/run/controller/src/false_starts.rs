@@ -13,7 +13,7 @@ use results::{Exit, Phase};
 use tokio::time::{sleep, timeout};
 use verdict::Load;
 
-use crate::first_start::NotUp;
+use crate::first_start::{NotCrashed, NotUp};
 use crate::replacement::Replacement;
 use crate::run::Run;
 
@@ -53,6 +53,7 @@ impl Run {
         let incident = match (self.trouble().await, started) {
             (Some(Trouble::Kill(what)), _) | (Some(Trouble::Silence(what)), Err(_)) => what,
             (None, Err(error)) if error.is::<InterruptedSetup>() => InterruptedSetup.to_string(),
+            (None, Err(error)) if error.is::<NotCrashed>() => NotCrashed.to_string(),
             (_, Err(error)) if error.is::<NotUp>() && !self.state().first_crashes.is_empty() => {
                 let failure = self.failure_of_first_start(&error).await?;
                 self.update_state(|state| state.failed_first_start.clone_from(&failure)).await?;

@@ -5,12 +5,14 @@
 //!
 //! A start that then fails may only show that the plan is wrong. So the cluster is [set up again](crate::false_starts) with
 //! no crash, and the store is blamed only if that start succeeds. The run then goes on as any other.
+//!
+//! A start may have fewer steps than were drawn. The cluster is then set up again too, with an earlier step.
 
 use std::fmt;
 use std::time::Duration;
 
 use agent::Agent;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use history::{Interval, NodeId};
 use plan::{CrashEffect, Persistence, Plan};
@@ -20,14 +22,17 @@ use rand_chacha::ChaCha8Rng;
 use results::events::{LOG_LINES, START};
 use results::{StoreFailure, StoreFailureKind};
 use sandbox::{Action, Reaction, State, Trigger, When};
+use tokio::time::Instant;
 use verdict::attribution::Effect;
 
 use crate::run::Run;
 
-/// How long a node has to reach its step. A JVM on a busy machine needs most of this for its first file.
+/// How long a node has to reach a step after its first. A JVM on a busy machine needs most of this for its first file.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The latest file operation or log line at which a node is crashed.
 const LAST_STEP: f64 = 60.0;
+/// Each false start divides the drawn step by this, so the third start crashes at the first step.
+const STEP_DIVISOR: u32 = 8;
 /// No other trigger is armed before the load.
 const TRIGGER: u64 = 0;
 /// The stream of random numbers, which nothing else draws from the run's seed.
@@ -43,8 +48,18 @@ impl fmt::Display for NotUp {
     }
 }
 
-/// The nodes to crash, each with its own step.
-fn draw(plan: &Plan) -> Vec<(NodeId, Trigger)> {
+/// No node reached the step at which it was to crash.
+#[derive(Debug)]
+pub(crate) struct NotCrashed;
+
+impl fmt::Display for NotCrashed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("no node reached the file operation or log line that was drawn for `faults.first_start`")
+    }
+}
+
+/// The nodes to crash after so many `false_starts`, each with its own step.
+fn draw(plan: &Plan, false_starts: usize) -> Vec<(NodeId, Trigger)> {
     let Some(worst) = plan.faults.first_start else { return Vec::new() };
     let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
     rng.set_stream(STREAM);
@@ -54,12 +69,14 @@ fn draw(plan: &Plan) -> Vec<(NodeId, Trigger)> {
     let victims = nodes.into_iter().choose_multiple(&mut rng, count);
     let crash = |node| {
         let mut except = vec![START.to_owned()];
-        except.extend((sees_files && rng.random_bool(0.8)).then(|| format!("{LOG_LINES}*")));
+        let skips_log_lines = sees_files && rng.random_bool(0.8) && false_starts == 0;
+        except.extend(skips_log_lines.then(|| format!("{LOG_LINES}*")));
         let loses_power = worst == CrashEffect::PowerLoss && rng.random_bool(0.7);
+        let step = LAST_STEP.powf(rng.random::<f64>().sqrt()) as u32;
         let trigger = Trigger {
             any_of: vec!["*".to_owned()],
             except,
-            nth: LAST_STEP.powf(rng.random::<f64>().sqrt()) as u32,
+            nth: step.div_ceil(STEP_DIVISOR.saturating_pow(false_starts as u32)),
             when: if rng.random() { When::Before } else { When::After },
             reaction: if loses_power { Reaction::PowerLoss { seed: rng.random() } } else { Reaction::Kill },
         };
@@ -72,7 +89,7 @@ impl Run {
     /// Empty once a start has failed after its crashes, since the next is the control.
     pub(crate) fn first_start_crashes(&self) -> Vec<(NodeId, Trigger)> {
         let is_first = self.run_spec.past.segments.is_empty() && self.state().failed_first_start.is_none();
-        if is_first { draw(&self.run_spec.plan) } else { Vec::new() }
+        if is_first { draw(&self.run_spec.plan, self.state().false_starts) } else { Vec::new() }
     }
 
     pub(crate) fn host_of(&self, node: NodeId) -> Result<Agent> {
@@ -94,11 +111,17 @@ impl Run {
         try_join_all(self.first_start_crashes().into_iter().map(arm)).await.map(drop)
     }
 
-    /// Starts each node again that reaches its step in time.
+    /// Starts each node again that reaches its step in time. Fails with [`NotCrashed`] if none does.
     pub(crate) async fn restart_after_first_crashes(&self) -> Result<()> {
-        let restart = async |(node, Trigger { when, reaction, .. })| {
+        let restart = async |(node, Trigger { when, reaction, nth, .. })| {
             let host = self.host_of(node)?;
-            host.await_firing(node, TRIGGER, STEP_TIMEOUT).await?;
+            // The first step has as long as a whole start, since no earlier one is left to try.
+            let deadline = Instant::now() + self.run_spec.plan.store.ready.start;
+            while host.await_firing(node, TRIGGER, STEP_TIMEOUT).await?.is_none()
+                && nth == 1
+                && Instant::now() < deadline
+                && self.early_exit().await.is_none()
+            {}
             drop(host.act(&[node], &Action::Disarm { id: TRIGGER }).await?);
             let Some(firing) = host.await_firing(node, TRIGGER, Duration::ZERO).await? else { return Ok(()) };
             ensure!(firing.evidence.confirmed, "the crash of {node} failed: {}", firing.evidence.detail);
@@ -110,7 +133,11 @@ impl Run {
             // A node that exits at once is noticed as in any other start.
             host.act(&[node], &Action::Start).await.map(drop)
         };
-        try_join_all(self.first_start_crashes().into_iter().map(restart)).await.map(drop)
+        let planned = try_join_all(self.first_start_crashes().into_iter().map(restart)).await?;
+        if planned.is_empty() || !self.state().first_crashes.is_empty() {
+            return Ok(());
+        }
+        Err(self.early_exit().await.map_or_else(|| anyhow!(NotCrashed), |exit| anyhow!(NotUp(exit))))
     }
 
     /// The store's failure, unless a host may have caused the `error` that followed the crashes.
@@ -170,13 +197,17 @@ mod tests {
     use super::*;
 
     fn crashes(faults: &str) -> Vec<Vec<(NodeId, Trigger)>> {
+        crashes_after(0, faults)
+    }
+
+    fn crashes_after(false_starts: usize, faults: &str) -> Vec<Vec<(NodeId, Trigger)>> {
         let text = format!(
             "store = {{ nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }}\n{faults}"
         );
         let plan = |seed| {
             Plan::parse(&text, Path::new("p.toml"), &Overrides { seed: Some(seed), ..Overrides::default() })
         };
-        (0..200).map(|seed| draw(&plan(seed).unwrap())).collect()
+        (0..200).map(|seed| draw(&plan(seed).unwrap(), false_starts)).collect()
     }
 
     #[test]
@@ -194,5 +225,11 @@ mod tests {
         let steps = BTreeSet::from_iter(drawn.concat().iter().map(|(_, trigger)| trigger.nth));
         assert!((1..=20).all(|step| steps.contains(&step)) && steps.last() > Some(&50), "{steps:?}");
         assert!(drawn.concat().iter().any(|(_, it)| it.reaction != Reaction::Kill));
+    }
+
+    #[test]
+    fn the_third_start_crashes_at_the_first_step_of_any_sort() {
+        let drawn = crashes_after(2, "faults.first_start = 'kill'").concat();
+        assert!(drawn.iter().all(|(_, trigger)| trigger.nth == 1 && trigger.except == [START]));
     }
 }

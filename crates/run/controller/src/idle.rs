@@ -7,18 +7,56 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use coordination::RoleKind;
+use history::Time;
 use plan::Workload;
 use tokio::time::sleep;
 use tracing::info;
 
+use crate::placement::Slot;
 use crate::run::Run;
 
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Run {
+    /// The length of all the stretches that have begun.
+    pub(crate) fn idle_time(&self) -> Duration {
+        let state = self.state();
+        state.idle_for + state.scripts_idle_for
+    }
+
+    /// Suspends the load while a script has it idle, which is `until` then. Call it in every round, so that a new driver is told too.
+    pub(crate) async fn follow_idle_script(&self, until: Option<Time>, now: Time) -> Result<()> {
+        let counted = self.state().scripts_idle_until;
+        if let Some(until) = until.filter(|until| counted.is_none_or(|counted| counted.0 < until.0)) {
+            let length = until.since(counted.filter(|counted| counted.0 > now.0).unwrap_or(now));
+            info!("the load is idle for {length:.1?}");
+            self.update_state(|state| {
+                state.scripts_idle_for += length;
+                state.scripts_idle_until = Some(until);
+            })
+            .await?;
+        }
+        let is_suspended = until.is_some();
+        // A controller that has taken over does not know whether its predecessor resumed the load.
+        let was_suspended = self.reports().is_idle.replace(is_suspended).unwrap_or(counted.is_some());
+        if is_suspended || was_suspended {
+            let told =
+                self.roles.poll(RoleKind::Driver, &driver::Suspend { is_suspended }, POLL_TIMEOUT).await;
+            if !is_suspended && told.len() < Slot::all(RoleKind::Driver, &self.run_spec.plan).count() {
+                self.reports().is_idle = None;
+            }
+        }
+        Ok(())
+    }
+
     /// The length of the stretch that is due now, if one is.
     pub(crate) fn due_idle_stretch(&self) -> Option<Duration> {
         let state = self.state();
-        let loaded =
-            self.now()?.since(state.load?.start).saturating_sub(state.idle_for + state.suspended_for);
+        let loaded = self
+            .now()?
+            .since(state.load?.start)
+            .saturating_sub(state.idle_for + state.scripts_idle_for + state.suspended_for);
         due_stretch(&self.run_spec.plan.workload, state.idle_for, loaded)
     }
 

@@ -61,6 +61,7 @@ mod world;
 
 use anyhow::{Context, Result};
 use coordination::{Key, RoleContext, RoleName};
+use futures::future::LocalBoxFuture;
 use tracing::info;
 
 use self::run::Run;
@@ -81,7 +82,11 @@ pub use submission::Submission;
 const LEADER_KEY: Key<RoleName> = Key::new("controller");
 
 /// Runs the `controller` role: a standby, until it leads the run.
-pub async fn serve(context: RoleContext) -> Result<()> {
+pub fn serve(context: RoleContext) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(lead_or_stand_by(context))
+}
+
+async fn lead_or_stand_by(context: RoleContext) -> Result<()> {
     tokio::select! {
         biased;
         ended = serve_in(context.clone(), RealWorld::start) => ended,

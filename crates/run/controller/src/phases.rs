@@ -103,7 +103,7 @@ impl Run {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
             let uncounted = self.uncounted();
-            let extension = self.state().idle_for + uncounted.min(plan.tester.max_extension);
+            let extension = self.idle_time() + uncounted.min(plan.tester.max_extension);
             let end = start + plan.workload.duration + extension;
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
@@ -131,6 +131,7 @@ impl Run {
                 last_burst = until;
                 self.roles.poll(RoleKind::Driver, &driver::Burst { until }, POLL_TIMEOUT).await;
             }
+            self.follow_idle_script(nemesis.idle_until, now).await?;
             self.reports().note_nemesis(&nemesis);
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
@@ -145,7 +146,7 @@ impl Run {
                 (OnFailure::Stop, None) => self.is_invalid_for_good(),
                 (OnFailure::ReadBack, _) => failed_for.is_some(),
             };
-            if nemesis.has_given_up || has_seen_enough {
+            if nemesis.has_given_up || nemesis.ends_experiment || has_seen_enough {
                 return Ok(());
             }
             let (is_settling, suspended_for) = (self.reports().is_settling, self.state().suspended_for);
@@ -256,6 +257,8 @@ impl Run {
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         report.probed.take_if(|_| report.is_partial);
         report.last_incident = self.incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
+        let failures = self.reports().announced;
+        report.has_failure = failures.violated_keys + failures.store_failures > 0;
         let replies = self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         let owed = driver::Owed(replies.into_iter().flat_map(|(_, owed)| owed).collect());
         if !owed.0.is_empty() {

@@ -118,7 +118,6 @@ impl Setup<'_> {
             check_paths(agents).await?;
         }
         let mut plan = plan.clone();
-        plan.store.start_clocks(began);
         let needed = abilities_to_try(&plan);
         let machines = try_join_all(agents.iter().map(|agent| agent.describe_for(&needed))).await?;
         fit_to_machines(&mut plan, mode, &machines);

@@ -66,6 +66,10 @@ pub(crate) struct State {
     pub suspended_for: Duration,
     /// The length of the idle stretches that have begun.
     pub idle_for: Duration,
+    /// The same for those that scripts have asked for, and when the last of those ends.
+    #[serde(default)]
+    pub scripts_idle_for: Duration,
+    pub scripts_idle_until: Option<Time>,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<Problem>,
     pub hosts: Hosts,
@@ -376,6 +380,8 @@ pub(crate) struct Reports {
     pub lost_reply: Option<(String, tokio::time::Instant)>,
     pub gap_since: Option<Stopwatch>,
     pub is_settling: bool,
+    /// Whether a script has the load idle, once the nemesis has been asked.
+    pub is_idle: Option<bool>,
 }
 
 impl Reports {

@@ -28,6 +28,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FAILURES: usize = 2;
 /// Suspect groups get another settled period only while those have taken at most one part in so many of the load's time.
 const SETTLED_SHARE: u32 = 10;
+const SETTLED_READS: &str = "settled reads during the load were";
 
 /// What must stay the same throughout a settled period, for it to count.
 #[derive(PartialEq)]
@@ -54,14 +55,18 @@ impl Run {
         if !drains && !settles && self.run_spec.plan.workload.shaping().idle.is_none() {
             return std::future::pending().await;
         }
+        // A period that was given up is repeated at once and at any cost, since the next fault may repair the damage.
+        let mut is_repeat = false;
         loop {
             // One lost message is enough for the verdict, so any others are left to the last drain.
             let may_settle =
                 (drains || settles) && failures < MAX_FAILURES && self.state().drained_at.is_empty();
             // A driver suspects the loss of a message about a second before a checker does.
-            let hold = nemesis::Hold { is_held: drains && may_settle && self.is_a_loss_suspected().await };
+            let is_held = may_settle && (is_repeat || drains && self.is_a_loss_suspected().await);
+            let hold = nemesis::Hold { is_held };
+            let suspend = driver::Suspend { is_suspended: self.reports().is_idle == Some(true) };
             tokio::join!(
-                self.roles.poll(RoleKind::Driver, &driver::Suspend { is_suspended: false }, POLL_TIMEOUT),
+                self.roles.poll(RoleKind::Driver, &suspend, POLL_TIMEOUT),
                 self.roles.poll(RoleKind::Nemesis, &hold, POLL_TIMEOUT),
                 sleep(POLL_INTERVAL)
             );
@@ -72,8 +77,9 @@ impl Run {
                 }
                 _ if !may_settle => continue,
                 true => ("a drain during the load was", self.drain_overdue_queues().await),
-                false => ("settled reads during the load were", self.read_suspect_groups().await),
+                false => (SETTLED_READS, self.read_suspect_groups(is_repeat).await),
             };
+            is_repeat = outcome.is_err() && what == SETTLED_READS;
             if let Err(error) = outcome {
                 failures += 1;
                 self.note_event(format!("{what} given up: {error:#}")).await?;
@@ -86,13 +92,13 @@ impl Run {
         drivers.iter().any(|(_, progress)| progress.suspects_a_loss)
     }
 
-    async fn read_suspect_groups(&self) -> Result<()> {
+    async fn read_suspect_groups(&self, is_repeat: bool) -> Result<()> {
         // Replicas rightly disagree under a fault, and a hold would cut it short.
         let is_due = self.reports().faults_in_force.is_empty() && self.is_a_loss_suspected().await;
-        if !is_due || !self.can_afford_to_settle().await {
+        if !is_repeat && (!is_due || !self.can_afford_to_settle().await) {
             return Ok(());
         }
-        if !self.hold_while(|| async { Ok(self.is_a_loss_suspected().await) }).await? {
+        if !self.hold_while(|| async { Ok(is_repeat || self.is_a_loss_suspected().await) }).await? {
             return Ok(());
         }
         let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
@@ -123,7 +129,7 @@ impl Run {
             if self.hold_nemesis().await?.1 {
                 return Ok(true);
             }
-            let limit = nemesis::finish_timeout(&self.run_spec.plan);
+            let limit = nemesis::finish_timeout(&self.run_spec.plan) + self.state().scripts_idle_for;
             ensure!(holding.elapsed() < limit, "the faults were not healed in time");
             sleep(POLL_INTERVAL).await;
         }
@@ -165,7 +171,7 @@ impl Run {
 
     async fn suspend(&self) -> Result<Suspension> {
         let (nemesis, is_idle) = self.hold_nemesis().await?;
-        ensure!(is_idle, "the store stopped serving");
+        ensure!(is_idle, "the store stopped serving, or the nemesis was replaced");
         let request = driver::Suspend { is_suspended: true };
         let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan)
             .map(|slot| self.roles.ask(slot, &request, ROLE_FAILOVER_TIMEOUT));

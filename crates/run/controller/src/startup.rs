@@ -41,7 +41,7 @@ impl Run {
         tokio::select! {
             biased;
             ready = self.retry_if_paused(|| self.prepare(plan.store.ready.start)) => ready?,
-            exit = self.early_exit() => bail!(NotUp(exit)),
+            exit = self.await_early_exit() => bail!(NotUp(exit)),
         }
         try_join_all(self.machines.layout().places.iter().map(|place| self.end_founding(place))).await?;
         // Flush the disks, or the first power loss could undo the store's whole set-up, which in production would have
@@ -106,20 +106,27 @@ impl Run {
     }
 
     /// Returns if a store exits by itself, which at this stage means that its command is wrong.
-    async fn early_exit(&self) -> String {
+    async fn await_early_exit(&self) -> String {
         loop {
             sleep(POLL_INTERVAL).await;
-            let statuses =
-                join_all(self.machines.agents().into_iter().map(async |agent| agent.statuses().await)).await;
-            for (node, status) in statuses.into_iter().flatten().flatten() {
-                if let sandbox::State::Exited(how) = status.state {
-                    return format!(
-                        "{node} ended before the load began ({how}){}",
-                        self.log_tail(node).await
-                    );
-                }
+            if let Some(exit) = self.early_exit().await {
+                return exit;
             }
         }
+    }
+
+    pub(crate) async fn early_exit(&self) -> Option<String> {
+        let statuses =
+            join_all(self.machines.agents().into_iter().map(async |agent| agent.statuses().await)).await;
+        for (node, status) in statuses.into_iter().flatten().flatten() {
+            if let sandbox::State::Exited(how) = status.state {
+                return Some(format!(
+                    "{node} ended before the load began ({how}){}",
+                    self.log_tail(node).await
+                ));
+            }
+        }
+        None
     }
 
     /// The end of a node's log, to follow a message about the node.

@@ -105,7 +105,6 @@ impl Run {
         let FailureCounts { violated_keys, store_failures, .. } = reports.failures_to_show(state.phase);
         let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
         let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
-        let is_at_speed = self.run_spec.plan.store.is_at_speed();
         let mut status = Status {
             phase: state.phase,
             elapsed: state
@@ -119,12 +118,9 @@ impl Run {
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys,
             store_failures,
-            is_at_speed,
             has_suspicion: reports.failures_seen().has_lost_reply
                 || state.problems.iter().any(|problem| *problem != Problem::Cancelled),
-            cannot_pass: is_at_speed
-                .then(|| "its clocks run at speed, and whatever it finds is only a lead".to_owned())
-                .or(gap)
+            cannot_pass: gap
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
                 .or(reports.lost_reply.clone().map(|(why, _)| why))

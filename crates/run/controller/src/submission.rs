@@ -44,7 +44,7 @@ impl Submission<'_> {
         let certificate_hours = plan
             .workload
             .duration
-            .saturating_add(plan.workload.idle_time() + CERTIFICATE_MARGIN)
+            .saturating_add(plan.idle_time() + CERTIFICATE_MARGIN)
             .as_secs()
             .div_ceil(3600);
         let needs = Needs { build: Some(self.build.into()), certificate_hours, ..needs(plan) };
@@ -89,8 +89,7 @@ impl Submission<'_> {
     /// The run's roles use the team's certificate until the run is archived.
     fn check_certificate(&self) -> Result<()> {
         let left = self.access.credentials.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
-        let needed =
-            self.plan.workload.duration.saturating_add(self.plan.workload.idle_time() + CERTIFICATE_MARGIN);
+        let needed = self.plan.workload.duration.saturating_add(self.plan.idle_time() + CERTIFICATE_MARGIN);
         if left < needed {
             let [left, needed] = [left, needed].map(|time| time.as_secs() / 60);
             return Err(Unfit(format!(

@@ -18,6 +18,7 @@
 //! | `host` | All that the driver asks of its machine, so that a simulation can stand in for that |
 
 mod availability;
+mod backlog;
 mod bounded;
 mod engine;
 mod generate;
@@ -27,6 +28,7 @@ mod progress;
 mod queues;
 mod reads;
 mod requests;
+mod reseeding;
 mod service;
 mod settings;
 mod workload;
@@ -46,6 +48,7 @@ pub use requests::{
     Publish, ReadFinally, ReadSettled, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares,
     Stop, Suspend, Undelivered, Unrecovered, UntriedWrites, final_reads_timeout,
 };
+pub use reseeding::reseed_load;
 pub use service::{serve, serve_on, serve_with};
 pub use settings::Settings;
 pub use workloads::{LOCK_GRANT, LockHolder, written_parts};

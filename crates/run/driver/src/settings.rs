@@ -1,12 +1,13 @@
 //! A driver's share of the plan.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use adapters::Target;
 use anyhow::ensure;
 use clock::Distortion;
 use history::OpId;
-use plan::Plan;
+use plan::{Objectives, Plan};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use recorder::Policy;
@@ -21,6 +22,8 @@ const NUMBERS_A_BAND: u32 = 8;
 const UNLIMITED_RATE_PER_WORKER: u32 = 100;
 /// All drivers together have at most so many starts ahead, which leaves most workers' numbers to replacements.
 const MAX_AHEAD: u32 = 100_000;
+/// A driver with fewer workers queues no job. A few requests that hang could hold them all, and every queued job with them.
+const MIN_WORKERS_TO_QUEUE: u32 = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
@@ -48,23 +51,42 @@ impl Settings {
         plan.workload.workers.div_ceil(plan.role_counts().drivers) + Settings::spare_numbers(plan)
     }
 
-    /// How many worker numbers a driver has beyond its workers. Each start that is recorded ahead needs one. And an
+    /// How many worker numbers a driver has beyond its workers. Each start that has no worker yet needs one. And an
     /// operation's id decides the size of its value, so a driver needs many ids to choose from to write a size at will.
     pub(crate) fn spare_numbers(plan: &Plan) -> u32 {
         let bands = plan.workload.model.group().map_or(Payloads::of(&plan.workload).bands(), |_| 0);
-        Settings::max_ahead(plan) + u32::from(bands) * NUMBERS_A_BAND
+        Settings::max_ahead(plan) + Settings::max_queued(plan) + u32::from(bands) * NUMBERS_A_BAND
+    }
+
+    /// How many more jobs than it has workers a driver may have on the [short path](crate::engine::starts): those that are
+    /// due in two commit intervals. A probe of an objective must leave on time, so it never has a queue before it.
+    pub(crate) fn max_queued(plan: &Plan) -> u32 {
+        let workers = plan.workload.workers / plan.role_counts().drivers;
+        let Objectives { latency, recovery, .. } = plan.store.objectives;
+        let has_probes = latency.is_some() || recovery.is_some();
+        if workers < MIN_WORKERS_TO_QUEUE || has_probes || plan.workload.model.group().is_some() {
+            return 0;
+        }
+        Settings::due_within(2 * plan.commit_interval(), plan)
+            .div_ceil(plan.role_counts().drivers)
+            .min(workers)
     }
 
     /// How many starts one driver may have recorded ahead. The spare room lets it catch up after a stall.
     pub(crate) fn max_ahead(plan: &Plan) -> u32 {
-        let Plan { workload, .. } = plan;
+        Settings::due_within(2 * plan.record_ahead(), plan)
+            .min(MAX_AHEAD)
+            .div_ceil(plan.role_counts().drivers)
+    }
+
+    /// The most operations that all drivers together are offered in that `time`.
+    fn due_within(time: Duration, Plan { workload, .. }: &Plan) -> u32 {
         let rate = if workload.rate == 0 {
             workload.workers * UNLIMITED_RATE_PER_WORKER
         } else {
             workload.peak_rate()
         };
-        let in_all = (2.0 * plan.record_ahead().as_secs_f64() * f64::from(rate)).ceil() as u32;
-        in_all.min(MAX_AHEAD).div_ceil(plan.role_counts().drivers)
+        (time.as_secs_f64() * f64::from(rate)).ceil() as u32
     }
 
     /// The numbers of the workers in the record, each of which has one operation at a time: one for each of the plan's

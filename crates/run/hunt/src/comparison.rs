@@ -4,10 +4,11 @@
 //! circumstances that the earlier build's seldom had. Both builds' figures are small samples, so the last two use Fisher's
 //! exact test. `journal/gate.md` has the trials that set the limits.
 
-use verdict::{Failure, Verdict};
+use plan::KnownFailure;
+use verdict::{Failure, Gone, Verdict};
 
 use crate::sightings::{Circumstance, Sightings};
-use crate::{Build, FailureRate, Finding, Hunt, Summary, Tally};
+use crate::{Build, FailureRate, Hunt, Summary};
 
 /// Hunts of one build differ in the kinds that their runs leave out, which alone can double a rate.
 const RATE_FACTOR: f64 = 3.0;
@@ -28,8 +29,32 @@ const FORMS_OF_A_LOSS: [&str; 2] = ["register/stale-read", "register/lost-update
 impl Build {
     /// The signatures that this build did not show, and that one of its failures can have.
     pub(crate) fn implied_signatures(&self) -> impl Iterator<Item = String> {
-        let is_implied = |form: &&str| self.failures.contains_key(LOSS) && !self.failures.contains_key(*form);
+        let seen = self.signatures();
+        let is_implied = move |form: &&str| seen.contains(LOSS) && !seen.contains(form);
         FORMS_OF_A_LOSS.into_iter().filter(is_implied).map(str::to_owned)
+    }
+
+    /// What a later build's plan gets as known failures. A confirmation has no use for the `implied` ones.
+    pub(crate) fn known_failures(&self, implied: bool) -> impl Iterator<Item = KnownFailure> {
+        let seen = self.signatures().into_iter().map(str::to_owned);
+        let all = seen.chain(self.implied_signatures().filter(move |_| implied));
+        all.map(|signature| KnownFailure { signature, note: format!("also in {}", self.name) })
+    }
+
+    /// The failures of this build that showed in no form `now`.
+    pub fn gone_in(&self, now: &Build) -> Vec<Gone> {
+        let gone = |signature: &str| {
+            let on_each_engine = self.by_engine().zip(now.by_engine()).filter_map(|(before, now)| {
+                // Runs differ in length, so an episode is the unit of exposure. A plan with no faults has only its runs.
+                let confidence = before.rate_of(signature).confidence_after(now.episodes.max(now.runs));
+                Some((*before.failures.get(signature)?, 1.0 - confidence))
+            });
+            let (runs_before, chance) = on_each_engine.reduce(|a, b| (a.0 + b.0, a.1 * b.1))?;
+            Some(Gone { signature: signature.to_owned(), runs_before, confidence: 1.0 - chance })
+        };
+        let mut seen = now.signatures();
+        seen.extend(self.implied_signatures().any(|form| seen.contains(form.as_str())).then_some(LOSS));
+        self.signatures().difference(&seen).copied().filter_map(gone).collect()
     }
 }
 
@@ -45,27 +70,38 @@ impl Hunt {
     }
 }
 
-impl Tally {
-    /// Why the `finding` is not the failure of the same signature that the `base` had, if it is not.
-    pub(crate) fn change_from(&self, base: &Build, finding: &Finding) -> Option<String> {
-        let own = Some(&finding.failure.signature).filter(|own| !self.listed_by_plan.contains(*own))?;
-        let signature = if base.implied_signatures().any(|implied| implied == *own) { LOSS } else { own };
-        let failed_before = *base.failures.get(signature)?;
-        // A hunt of an earlier version kept no sightings.
-        let (before, now) = (base.sightings.get(signature), &finding.sightings);
-        let rates = [
-            rate(failed_before, base.runs, base.episodes, before.map_or(0, |it| it.later_episodes)),
-            rate(finding.runs, self.runs(), self.coverage.episodes, now.later_episodes),
-        ];
-        let by_sightings =
-            before.and_then(|before| new_fatal_line(before, now).or_else(|| new_circumstances(before, now)));
-        by_sightings.or_else(|| higher_rate(rates))
+impl Build {
+    /// Why the failure that showed `now` with this signature is not this build's, if it is not. A bug's rate and its
+    /// circumstances differ between the engines, so each engine's are compared alone.
+    pub fn change_in(&self, now: &Build, own: &str) -> Option<String> {
+        let signature = if self.implied_signatures().any(|implied| implied == own) { LOSS } else { own };
+        self.signatures().get(signature)?;
+        let new_line = self.all_sightings(signature).zip(now.all_sightings(own));
+        let mut engines =
+            self.by_engine().zip(now.by_engine()).filter(|(_, now)| now.failures.contains_key(own));
+        new_line.and_then(|(before, now)| new_fatal_line(&before, &now)).or_else(|| {
+            engines.find_map(|(before, now)| {
+                let sightings = before.sightings.get(signature).zip(now.sightings.get(own));
+                (sightings.and_then(|(before, now)| new_circumstances(before, now)))
+                    .or_else(|| higher_rate([before.rate_of(signature), now.rate_of(own)]))
+            })
+        })
     }
-}
 
-/// The runs that failed, in the episodes up to each run's first sighting. A plan with no faults has only its runs.
-fn rate(failed: u64, runs: u64, episodes: u64, later_episodes: u64) -> FailureRate {
-    FailureRate { failed, tries: episodes.saturating_sub(later_episodes).max(runs).max(failed) }
+    /// On both engines. A hunt of an earlier version kept none.
+    fn all_sightings(&self, signature: &str) -> Option<Sightings> {
+        let mut each = self.by_engine().filter_map(|figures| figures.sightings.get(signature));
+        let mut all = each.next()?.clone();
+        each.for_each(|more| all.fatal_lines.extend(more.fatal_lines.iter().cloned()));
+        Some(all)
+    }
+
+    /// The runs that failed, in the episodes up to each run's first sighting. A plan with no faults has only its runs.
+    fn rate_of(&self, signature: &str) -> FailureRate {
+        let failed = self.failures.get(signature).copied().unwrap_or(0);
+        let later_episodes = self.sightings.get(signature).map_or(0, |it| it.later_episodes);
+        FailureRate { failed, tries: self.episodes.saturating_sub(later_episodes).max(self.runs).max(failed) }
+    }
 }
 
 fn new_fatal_line(before: &Sightings, now: &Sightings) -> Option<String> {

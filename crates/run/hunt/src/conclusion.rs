@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use history::count;
 use schemars::JsonSchema;
 use serde::Serialize;
-use verdict::{Failure, Verdict};
+use verdict::{Failure, Gone, Verdict};
 
 use crate::ledger::MAX_FAILED_RUNS;
-use crate::{FailureRate, Finding, Settings, Tally};
+use crate::{FailureRate, Settings, Tally};
 
 pub struct Conclusion {
     pub verdict: Verdict,
@@ -26,16 +26,6 @@ pub struct Conclusion {
     pub confirmation: Option<Confirmation>,
 }
 
-/// A failure of the earlier build that no run of this one showed.
-#[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]
-pub struct Gone {
-    pub signature: String,
-    /// How many of the earlier build's runs showed it.
-    pub runs_before: u64,
-    /// From 0 to 1: one minus the chance of seeing none in this hunt's episodes, if it were as frequent as before.
-    pub confidence: f64,
-}
-
 /// The outcome of `--confirm`.
 #[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]
 pub struct Confirmation {
@@ -45,7 +35,11 @@ pub struct Confirmation {
     /// How many runs had to pass, and how many did.
     pub needed: u64,
     pub passed: u64,
-    /// From 0 to 1: one minus the chance of so many passes, had nothing changed. It is 0 if any run did not pass.
+    /// How many of `runs` showed the failure again.
+    pub recurred: u64,
+    pub runs: u64,
+    /// From 0 to 1: one minus the chance of so many passes, had nothing changed or, in simulation, had the failure only
+    /// become four times as rare. It is 0 if any run did not pass.
     pub confidence: f64,
     pub confirmed: bool,
 }
@@ -63,7 +57,7 @@ impl Tally {
         let is_new = |failure: &Failure| failure.known.is_none() || changed.contains_key(&failure.signature);
         let is_clean = self.passed() == self.runs() && !self.findings.iter().any(|it| is_new(&it.failure));
         if is_clean && problems.is_empty() {
-            problems = self.doubt_from_speed().map_or_else(|| self.shortfalls(settings), |doubt| vec![doubt]);
+            problems = self.doubt_from_leads().map_or_else(|| self.shortfalls(settings), |doubt| vec![doubt]);
         }
         let gravest = |verdicts: &BTreeMap<Verdict, u64>, has_known: bool| {
             let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);
@@ -81,7 +75,9 @@ impl Tally {
             before: fix.before,
             needed: fix.runs,
             passed: self.passed(),
-            confidence: if is_clean { fix.before.confidence_after(self.passed()) } else { 0.0 },
+            recurred: self.recurrences,
+            runs: self.runs(),
+            confidence: if is_clean { fix.before.confidence_of_a_fall(fix.fall, self.passed()) } else { 0.0 },
             confirmed: verdict_of_new_failures == Verdict::Pass,
         });
         Conclusion {
@@ -99,8 +95,9 @@ impl Tally {
         let Some(base) = settings.against.as_ref().filter(|_| settings.fix.is_none()) else {
             return BTreeMap::new();
         };
-        let change = |it: &Finding| Some((it.failure.signature.clone(), self.change_from(base, it)?));
-        self.findings.iter().filter_map(change).collect()
+        let now = self.figures();
+        let compared = now.signatures().into_iter().filter(|it| !self.listed_by_plan.contains(*it));
+        compared.filter_map(|it| Some((it.to_owned(), base.change_in(&now, it)?))).collect()
     }
 
     fn passed(&self) -> u64 {
@@ -109,7 +106,7 @@ impl Tally {
 
     /// Why a hunt whose runs all passed has not earned a pass.
     fn shortfalls(&self, settings: &Settings) -> Vec<String> {
-        let (runs, episodes, setbacks) = (self.runs(), self.coverage.episodes, self.lost + self.starved);
+        let (runs, episodes, setbacks) = (self.own_runs(), self.coverage.episodes, self.lost + self.starved);
         let cause = self.last_setback.as_ref().map(|why| format!("; the last was given up because {why}"));
         let cause = cause.unwrap_or_default();
         let unsaved = self.unsaved_failure.map(|seed| {
@@ -150,17 +147,11 @@ impl Tally {
     }
 
     fn gone(&self, settings: &Settings) -> Vec<Gone> {
-        let has_looked =
-            self.passed() > 0 && self.unheard.is_empty() && self.coverage.episodes >= settings.min_episodes;
-        let Some(build) = settings.against.as_ref().filter(|_| has_looked) else { return Vec::new() };
-        let is_gone = |signature: &String| self.findings.iter().all(|it| it.failure.signature != *signature);
-        // Runs differ in length, so an episode is the unit of exposure. A plan with no faults has only its runs.
-        let (before, now) = (build.episodes.max(build.runs), self.coverage.episodes.max(self.runs()));
-        let gone = |(signature, &failed): (&String, &u64)| Gone {
-            signature: signature.clone(),
-            runs_before: failed,
-            confidence: FailureRate { failed, tries: before }.confidence_after(now),
-        };
-        build.failures.iter().filter(|(signature, _)| is_gone(signature)).map(gone).collect()
+        let has_looked = self.passed() > 0
+            && self.own_runs() > 0
+            && self.unheard.is_empty()
+            && self.coverage.episodes >= settings.min_episodes;
+        let base = settings.against.as_ref().filter(|_| has_looked);
+        base.map(|base| base.gone_in(&self.figures())).unwrap_or_default()
     }
 }

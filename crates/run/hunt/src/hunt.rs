@@ -12,7 +12,7 @@ use verdict::Verdict;
 use crate::ledger::{Attempt, MAX_FAILED_RUNS, RUNS_KEPT_IN_FULL, UnderWay};
 use crate::shrinking::Shrinkings;
 use crate::summary::clip;
-use crate::{Fix, KeptRun, Ledger, RunName, Settings, Summary};
+use crate::{Fix, KeptRun, Ledger, RunName, Settings, Slots, Summary};
 
 /// After this many runs in a row that never began their load, the next would not either.
 const MAX_FALSE_STARTS: u32 = 3;
@@ -24,7 +24,7 @@ pub struct Hunt {
     pub(crate) settings: Settings,
     pub(crate) ledger: Ledger,
     /// How many runs the machines are expected to have at once.
-    pub capacity: usize,
+    pub capacity: Slots,
     /// `None` until this coordinator has begun to shrink. A successor begins again, with the time that is left.
     pub(crate) shrinkings: Option<Shrinkings>,
 }
@@ -81,8 +81,10 @@ pub enum Loss {
 
 impl Hunt {
     /// A new hunt has the default `ledger`.
-    pub fn new(settings: Settings, ledger: Ledger) -> Hunt {
-        Hunt { settings, ledger, capacity: 0, shrinkings: None }
+    pub fn new(settings: Settings, mut ledger: Ledger) -> Hunt {
+        let problem = &mut ledger.tally.extra.problem;
+        *problem = problem.take().or_else(|| settings.cannot_simulate.clone());
+        Hunt { settings, ledger, capacity: Slots::default(), shrinkings: None }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -166,10 +168,13 @@ impl Hunt {
         self.ledger.tally.note_problem(why);
     }
 
-    fn take_in(&mut self, machine: &str, number: u64, state: RunState) -> Option<Directive> {
-        let has_failed = match &state {
+    fn take_in(&mut self, machine: &str, number: u64, mut state: RunState) -> Option<Directive> {
+        let has_failed = match &mut state {
             RunState::Running { has_failed } => *has_failed,
-            RunState::Finished { summary, .. } => summary.rules_out_a_pass() || !summary.leads.is_empty(),
+            RunState::Finished { summary, .. } => {
+                self.classify(summary);
+                summary.rules_out_a_pass() || !summary.leads.is_empty()
+            }
             _ => false,
         };
         // A run that was given up never counts as a pass, but its failure is as real as any.
@@ -184,14 +189,23 @@ impl Hunt {
             return Some(if is_running { Directive::Cancel } else { Directive::Discard });
         };
         (run.has_begun, run.has_failed) = (true, run.has_failed || has_failed);
-        let is_wanted = match run.attempt {
-            Some(_) => !self.ledger.is_cancelling,
+        let (attempt, is_extra, had_failed) = (run.attempt, run.is_extra(), run.has_failed);
+        let is_wanted = match attempt {
+            Some(_) => !self.ledger.is_cancelling && (!is_extra || self.wants_extra_runs_under_way()),
             None => self.wants_trial(number, has_failed),
         };
+        let replay = attempt.and_then(|attempt| attempt.replay);
         match state {
             RunState::Running { .. } => return (!is_wanted).then_some(Directive::Cancel),
             RunState::Finished { summary, saved } => return self.finish(number, *summary, saved),
-            RunState::Cancelled if !is_wanted => drop(self.remove(number)),
+            RunState::Cancelled if !is_wanted || is_extra => drop(self.remove(number)),
+            RunState::Lost(why) if is_extra && !had_failed => {
+                self.remove(number);
+                self.end_extra_runs(&why);
+            }
+            RunState::NoVerdict(why) if replay.is_some_and(|replay| self.excuse_replay(replay, &why)) => {
+                self.remove(number);
+            }
             RunState::Cancelled => {
                 self.give_up(number, &Loss::Lost(format!("machine {machine} ended the run")))
             }
@@ -199,7 +213,9 @@ impl Hunt {
             RunState::NoVerdict(why) => {
                 self.remove(number);
                 self.ledger.tally.note_problem(&why);
-                self.note_start(false);
+                if !is_extra {
+                    self.note_start(false);
+                }
                 return Some(Directive::Counted { is_kept: true });
             }
         }
@@ -236,12 +252,16 @@ impl Hunt {
             Some(_) => {}
         }
 
-        // A starved run, a run at speed and a replay can't help the hunt to pass. What they found still stands.
-        let can_help =
-            !summary.is_starved && !summary.is_at_speed && attempt.is_some_and(|it| it.replay.is_none());
-        let confirms_fix = self.settings.fix.is_some() && summary.verdict_of_new_failures == Verdict::Pass;
-        let missed_step = summary.missed_step.take().filter(|_| can_help && confirms_fix);
-        let counts = can_help && missed_step.is_none() || summary.rules_out_a_pass();
+        // A starved run and a replay can't help the hunt to pass, and an extra run that falls short can't hinder it. What
+        // they found still stands.
+        let falls_short = summary.is_extra && summary.verdict_of_new_failures != Verdict::Pass;
+        let can_count = !summary.is_starved && !falls_short && attempt.is_some_and(|it| it.replay.is_none());
+        // A run that never reached one of its steps may be invalid for that alone.
+        let has_shown_nothing = matches!(summary.verdict_of_new_failures, Verdict::Pass | Verdict::Invalid)
+            && !summary.rules_out_a_pass();
+        let confirms_fix = self.settings.fix.is_some() && has_shown_nothing;
+        let missed_step = summary.missed_step.take().filter(|_| can_count && confirms_fix);
+        let counts = can_count && missed_step.is_none() || summary.rules_out_a_pass();
         let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(counts), &mut self.ledger);
         let being_saved = |outcome: &String| {
             under_way.iter().filter(|(other, run)| **other != number && run.saving.contains(outcome)).count()
@@ -279,7 +299,10 @@ impl Hunt {
         if is_kept {
             self.ledger.tally.unarchived.extend((saved == Saved::OnItsMachine).then_some(number));
             let reason = summary.suspicion.clone().or(summary.reason.clone());
-            let reason = reason.filter(|_| is_rare && summary.failures.is_empty());
+            let is_unfit = summary.simulator_problem.is_some();
+            let reason = reason.filter(|_| is_rare && summary.failures.is_empty() && !is_unfit);
+            let unfit = &mut self.ledger.tally.extra.unfit;
+            unfit.extend((is_unfit && (unfit.len() as u64) < RUNS_KEPT_IN_FULL).then_some(name));
             self.ledger
                 .tally
                 .kept
@@ -289,12 +312,17 @@ impl Hunt {
             Some(attempt) if summary.is_starved => self.repeat_starved(attempt, &summary),
             Some(attempt) => {
                 self.follow_leads(name, attempt.replay, &mut summary);
-                self.note_start(summary.has_begun_load);
+                if !attempt.is_extra {
+                    self.note_start(summary.has_begun_load);
+                }
                 if let Some(step) = missed_step {
                     self.note_missed_step(step);
                 }
                 if counts {
                     self.count(name, summary);
+                } else if attempt.is_extra {
+                    self.ledger.tally.extra.fell_short += u64::from(summary.simulator_problem.is_none());
+                    return Some(if is_kept { Directive::Counted { is_kept } } else { Directive::Discard });
                 }
             }
             None => {}
@@ -304,11 +332,17 @@ impl Hunt {
 
     /// Adds a run of the search to the tally.
     fn count(&mut self, RunName { seed, .. }: RunName, summary: Summary) {
-        self.ledger.tally.has_first_run |= seed == self.first_true_seed();
-        if self.settings.fail_fast && summary.failures.iter().any(|failure| failure.known.is_none()) {
+        self.ledger.tally.has_first_run |= seed == self.settings.first_seed;
+        let is_unfixed =
+            |fix: &&Fix| summary.failures.iter().any(|it| fix.signatures.contains(&it.signature));
+        let unfixed = self.settings.fix.as_ref().filter(is_unfixed);
+        if self.settings.fail_fast && summary.failures.iter().any(|failure| failure.known.is_none())
+            || unfixed.is_some_and(|fix| fix.ends_at_recurrence)
+        {
             (self.ledger.is_closed, self.ledger.is_cancelling) = (true, true);
         }
         let tally = &mut self.ledger.tally;
+        tally.recurrences += u64::from(unfixed.is_some());
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
         tally.add_figures(summary);
@@ -325,6 +359,7 @@ impl Hunt {
 
     fn repeat_starved(&mut self, attempt: Attempt, summary: &Summary) {
         self.ledger.tally.starved += 1;
+        self.note_starved_run();
         self.set_back(attempt, summary.reason.as_deref().unwrap_or_default());
     }
 
@@ -360,6 +395,7 @@ impl Hunt {
         }
         tally.unsaved_failure = tally.unsaved_failure.or(has_failed.then_some(attempt.seed));
         match loss {
+            _ if attempt.is_extra => {}
             Loss::Preempted => {
                 tally.preempted += 1;
                 repeats.push_back(attempt);
@@ -372,10 +408,10 @@ impl Hunt {
         }
     }
 
-    fn set_back(&mut self, Attempt { seed, setbacks, replay }: Attempt, why: &str) {
+    fn set_back(&mut self, attempt @ Attempt { seed, setbacks, .. }: Attempt, why: &str) {
         self.ledger.tally.last_setback = Some(clip(why));
         match setbacks + 1 {
-            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { seed, setbacks, replay }),
+            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { setbacks, ..attempt }),
             _ => self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost, the last because {why}")),
         }
     }

@@ -9,6 +9,7 @@ use crate::{Hunt, KeptRun, RunName, Summary};
 impl Hunt {
     /// Takes in a run that the tally does not have, and returns whether the result refers to its files.
     pub fn add_late_run(&mut self, name: RunName, mut summary: Summary) -> bool {
+        self.classify(&mut summary);
         let (is_of_search, tally) = (self.may_have_lost(name.number), &mut self.ledger.tally);
         summary.failures.retain(|it| tally.runs_with(&it.signature) == 0);
         summary

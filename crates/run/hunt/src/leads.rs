@@ -1,10 +1,9 @@
-//! Tries to reproduce at true speed what the runs at [speed](plan::Store::speed) have found.
+//! Tries on the real engine what simulated runs have found.
 //!
-//! A run at speed adds only its leads to the tally. The episodes before each lead are then replayed on true clocks, ahead of
-//! any new seed. Either kind counts as a run only if it rules out a pass, so neither can help a hunt to pass. A pass needs a
-//! first round of replays of each lead, which may go on after the hunt's time.
-//!
-//! A simulated store failure that no control has cleared is a lead too, and its replays are on the real engine.
+//! The episodes before the failure are replayed there, ahead of any new seed. A replay counts as a run only if it rules out a
+//! pass, so it can't help a hunt to pass. A failure that [stands](Lead::stands) is a finding whatever its replays show. Any
+//! other is a store failure that no control has cleared, and a pass needs a first round of its replays, which may go on after
+//! the hunt's time.
 
 use std::time::Duration;
 
@@ -20,24 +19,32 @@ use crate::{Hunt, Ledger, Order, RunName, Summary, Tally};
 
 /// How many of the episodes before a lead each replay repeats. Most bugs need one or two, but a lead may show late.
 const EPISODES: [u8; 3] = [3, 6, 1];
+const ROUND: u64 = EPISODES.len() as u64;
 const LONGEST_REPLAY: Duration = Duration::from_secs(20);
-/// A lead that no replay has shown is tried again from each later run that has it, up to this many replays in all.
+/// A lead that does not stand, and that no replay has shown, is tried again from each later run that has it, up to this many
+/// replays in all.
 const MAX_REPLAYS: u64 = 12;
-/// How long after the hunt's time a replay of the first round may still begin.
+/// How long after the hunt's time an owed replay may still begin.
 const MAX_OVERTIME: Duration = Duration::from_secs(300);
 /// These bound the size of the ledger.
 const MAX_LEADS: usize = 100;
 const MAX_LEADS_IN_REPLAY: usize = 4;
 
-/// A distinct failure of the runs at speed.
+/// A distinct failure of the simulated runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lead {
     pub failure: Failure,
+    /// Whether its first run blamed the store for it.
+    #[serde(default)]
+    pub stands: bool,
     /// The first run that showed it, and how many did.
     pub run: RunName,
     pub runs: u64,
     /// How many replays have finished.
     pub replays: u64,
+    /// Why a replay of a lead that stands could not be made, as on a machine that lacks one of its faults.
+    #[serde(default)]
+    pub obstacle: Option<String>,
     /// Whether any of them tested all that its plan asks for.
     #[serde(default)]
     has_passed_a_replay: bool,
@@ -52,15 +59,20 @@ pub struct Lead {
 pub(crate) struct Replay {
     /// An index into [`Tally::leads`].
     lead: usize,
-    /// 0 if the ledger had no room for the lead's episodes. The replay is then the whole run, at true speed.
+    /// 0 if the ledger had no room for the lead's episodes. The replay is then the whole run.
     episodes: u8,
 }
 
 impl Lead {
+    /// A run's own leads, and each new failure of a simulated run.
     pub fn all_of(result: &RunResult, facts: Option<&Facts>) -> Vec<Lead> {
-        let scripts =
-            |lead| facts.map(|facts| shrink::scripts_before(lead, facts, result)).unwrap_or_default();
-        result.leads.iter().take(MAX_LEADS).map(|lead| Lead::after(scripts(lead), &lead.failure)).collect()
+        let of = |lead: &verdict::Lead, stands| {
+            let scripts = facts.map(|facts| shrink::scripts_before(lead, facts, result));
+            Lead { stands, ..Lead::after(scripts.unwrap_or_default(), &lead.failure) }
+        };
+        let new = result.failures.iter().filter(|it| result.engine.is_simulated() && it.known.is_none());
+        let standing = new.map(|failure| of(&verdict::Lead::of(failure, result), true));
+        result.leads.iter().map(|lead| of(lead, false)).chain(standing).take(MAX_LEADS).collect()
     }
 
     pub(crate) fn after(mut scripts: Vec<Script>, failure: &Failure) -> Lead {
@@ -70,9 +82,11 @@ impl Lead {
         Lead {
             failure,
             scripts,
+            stands: false,
             run: RunName::default(),
             runs: 0,
             replays: 0,
+            obstacle: None,
             has_passed_a_replay: false,
             open_replays: 0,
         }
@@ -83,82 +97,68 @@ impl Lead {
         format!("lead {}", self.failure.signature)
     }
 
-    /// An illegal history stays illegal on a slow machine, where a missed limit or a crash need not be the store's fault.
-    fn rules_out_a_pass(&self) -> bool {
-        self.failure.verdict == Verdict::Violation && self.failure.known.is_none()
+    /// Whether the hunt waits for another replay. For a lead that stands it waits only so that its result can name one.
+    fn is_owed_a_replay(&self) -> bool {
+        self.replays < if self.stands { 1 } else { ROUND }
     }
 
-    fn lacks_first_round(&self) -> bool {
-        self.replays < EPISODES.len() as u64
+    fn is_worth_a_replay(&self) -> bool {
+        let most = if self.stands { ROUND } else { MAX_REPLAYS };
+        self.failure.known.is_none() && self.obstacle.is_none() && self.replays < most
     }
 
     /// Why the lead keeps a hunt from passing, if no replay has shown it.
     fn doubt(&self) -> Option<String> {
         let Lead { failure: Failure { signature, known, .. }, run, .. } = self;
-        let replays = count(self.replays, "replay");
-        if self.rules_out_a_pass() {
-            let advice = format!("read its witness in {run}, or hunt for longer");
-            return Some(format!("{signature} showed at speed and not in {replays}; {advice}"));
-        }
-        (known.is_none() && (self.lacks_first_round() || !self.has_passed_a_replay)).then(|| {
+        (known.is_none() && (self.is_owed_a_replay() || !self.has_passed_a_replay)).then(|| {
             format!(
-                "{signature} showed at speed in {run}, and had {replays} at true speed, where a pass needs {}, of which one \
-                 must pass; run its schedule.toml with --speed 1",
-                EPISODES.len()
+                "{signature} showed in the simulated run {run}, and had {} on the real engine, where a pass needs {ROUND}, \
+                 of which one must pass; run its schedule.toml with --engine real",
+                count(self.replays, "replay")
             )
         })
     }
 }
 
 impl Tally {
-    /// Whether any run at true speed has shown the same failure.
+    /// Whether any run but an extra one was blamed for the same failure.
     pub fn has_reproduced(&self, lead: &Lead) -> bool {
-        self.findings.iter().any(|finding| finding.failure.signature == lead.failure.signature)
+        self.findings.iter().any(|it| it.failure.signature == lead.failure.signature && it.own.runs > 0)
     }
 
-    /// Why the runs at speed keep a hunt from passing, although no other run has failed.
-    pub(crate) fn doubt_from_speed(&self) -> Option<String> {
-        let unreproduced = self.leads.iter().find_map(Lead::doubt);
-        let only_at_speed = "every run was at speed, and none of those can pass; hunt with --speed 1";
-        unreproduced.or((self.runs() == 0 && self.runs_at_speed > 0).then(|| only_at_speed.to_owned()))
+    /// Why the leads keep a hunt from passing, although no run has failed.
+    pub(crate) fn doubt_from_leads(&self) -> Option<String> {
+        self.leads.iter().find_map(Lead::doubt)
     }
 }
 
 impl Hunt {
-    /// The seed of the first run at true speed, as far as the runs so far show.
-    pub(crate) fn first_true_seed(&self) -> u64 {
-        self.settings.first_seed.wrapping_add(self.ledger.first_seeds_at_speed)
-    }
-
-    /// Where the replays of each lead's first round are among the runs to make again, while they may still begin.
+    /// Where the owed replays are among the runs to make again, while they may still begin.
     pub(crate) fn owed_replays(&self, now: Duration) -> impl Iterator<Item = usize> {
         let Ledger { tally, repeats, is_cancelling, searched_for, .. } = &self.ledger;
         let is_stopped = *is_cancelling || searched_for.is_some() || !tally.problems.is_empty();
         let may_begin = !is_stopped && now < self.settings.time.saturating_add(MAX_OVERTIME);
         let is_owed =
-            |attempt: &Attempt| attempt.replay.is_some_and(|it| tally.leads[it.lead].lacks_first_round());
+            |attempt: &Attempt| attempt.replay.is_some_and(|it| tally.leads[it.lead].is_owed_a_replay());
         (0..repeats.len()).filter(move |index| may_begin && is_owed(&repeats[*index]))
     }
 
     /// Takes in a run of the search, whose failures are in the tally already.
     pub(crate) fn follow_leads(&mut self, run: RunName, replay: Option<Replay>, summary: &mut Summary) {
         let Ledger { tally, repeats, .. } = &mut self.ledger;
-        match replay {
-            Some(Replay { lead, .. }) => {
-                let lead = &mut tally.leads[lead];
-                (lead.replays, lead.open_replays) = (lead.replays + 1, lead.open_replays.saturating_sub(1));
-                lead.has_passed_a_replay |= summary.verdict_of_new_failures == Verdict::Pass;
-            }
-            None => tally.runs_at_speed += u64::from(summary.is_at_speed),
+        if let Some(Replay { lead, .. }) = replay {
+            let lead = &mut tally.leads[lead];
+            (lead.replays, lead.open_replays) = (lead.replays + 1, lead.open_replays.saturating_sub(1));
+            lead.has_passed_a_replay |= summary.verdict_of_new_failures == Verdict::Pass;
         }
         for mut new in std::mem::take(&mut summary.leads) {
             let scripts = std::mem::take(&mut new.scripts);
             let index = tally.leads.iter().position(|lead| lead.failure.signature == new.failure.signature);
             // Only crashes have any number of signatures.
-            if index.is_none() && tally.leads.len() >= MAX_LEADS && !new.rules_out_a_pass() {
-                if new.failure.known.is_none() {
+            if index.is_none() && tally.leads.len() >= MAX_LEADS {
+                if new.failure.known.is_none() && !new.stands {
                     tally.note_problem(&format!(
-                        "only the first {MAX_LEADS} leads were replayed; hunt with --speed 1"
+                        "only the first {MAX_LEADS} leads were replayed; hunt with --engine real"
                     ));
                 }
                 continue;
@@ -168,37 +168,52 @@ impl Hunt {
             let in_replay = tally.leads.iter().filter(|lead| lead.open_replays > 0).count();
             let lead = &mut tally.leads[index];
             lead.runs += 1;
-            let is_worth_a_replay = lead.failure.known.is_none() && lead.replays < MAX_REPLAYS;
             let has_room = in_replay < MAX_LEADS_IN_REPLAY;
-            if is_worth_a_replay && lead.open_replays == 0 && (has_room || lead.lacks_first_round()) {
+            if lead.is_worth_a_replay() && lead.open_replays == 0 && (has_room || lead.is_owed_a_replay()) {
                 let (scripts, episodes) = if has_room { (scripts, EPISODES) } else { Default::default() };
                 (lead.scripts, lead.open_replays) = (scripts, episodes.len());
                 let replays = episodes.map(|episodes| Some(Replay { lead: index, episodes }));
-                repeats.extend(replays.map(|replay| Attempt { seed: run.seed, setbacks: 0, replay }));
+                repeats.extend(replays.map(|replay| Attempt { replay, ..Attempt::of(run.seed) }));
             }
         }
+        self.drop_needless_replays();
+    }
+
+    /// Takes in a replay that could not be made. Returns false if the verdict needs it.
+    pub(crate) fn excuse_replay(&mut self, Replay { lead, .. }: Replay, why: &str) -> bool {
+        let lead = &mut self.ledger.tally.leads[lead];
+        let stands = lead.stands;
+        lead.obstacle = stands.then(|| clip(why));
+        self.drop_needless_replays();
+        stands
+    }
+
+    fn drop_needless_replays(&mut self) {
+        let Ledger { tally, repeats, .. } = &mut self.ledger;
         for index in 0..tally.leads.len() {
-            if tally.leads[index].open_replays == 0 || tally.has_reproduced(&tally.leads[index]) {
+            let lead = &tally.leads[index];
+            if lead.open_replays == 0 || lead.obstacle.is_some() || tally.has_reproduced(lead) {
                 (tally.leads[index].scripts, tally.leads[index].open_replays) = (Vec::new(), 0);
                 repeats.retain(|attempt| attempt.replay.is_none_or(|replay| replay.lead != index));
             }
         }
     }
 
-    /// `original` is the plan of the run that had the lead. If its episodes make no valid plan, it searches at true speed.
+    /// `original` has the seed of the run that had the lead. If the lead's episodes make no valid plan, it searches.
     pub(crate) fn replay_order(
         &self,
         number: u64,
         mut original: Plan,
         Replay { lead, episodes }: Replay,
     ) -> Order {
+        debug_assert_eq!(original.engine, Engine::Real);
         self.add_failures_of_earlier_build(&mut original);
-        original.engine = Engine::Real;
         let scripts = &self.ledger.tally.leads[lead].scripts;
         let last = scripts.iter().enumerate().skip(scripts.len().saturating_sub(episodes.into()));
         let replay = Schedule::of(last).plan(&original, original.workload.duration.min(LONGEST_REPLAY));
-        let replay = replay.at_speed(1).ok().filter(|_| episodes > 0);
-        let plan = replay.or_else(|| original.at_speed(1).ok()).unwrap_or(original);
-        Order { number, goes_on: !plan.known_failures.is_empty(), plan }
+        // In true time, an idle stretch would outlast the hunt.
+        let is_brief = |replay: &Plan| episodes > 0 && replay.faults.longest_idle().is_zero();
+        let plan = replay.on_engine(Engine::Real).ok().filter(is_brief).unwrap_or(original);
+        Order { number, goes_on: !plan.known_failures.is_empty(), is_extra: false, plan }
     }
 }

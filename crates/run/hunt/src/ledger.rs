@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::mem::take;
 use std::time::Duration;
 
-use plan::{FaultKind, Vars};
+use plan::{Engine, FaultKind, Vars};
 use results::Counts;
 use serde::{Deserialize, Serialize};
 use verdict::{Failure, Verdict};
 
 use crate::leads::Replay;
-use crate::summary::clip;
-use crate::{Build, Coverage, Lead, Pace, Reduction, Sightings, Summary};
+use crate::summary::{UNFIT, clip, outcome_of};
+use crate::{Build, Coverage, ExtraRuns, Lead, Pace, Reduction, Sightings, Summary};
 
 /// For each known failure, lead and other verdict, this many runs keep their record and logs.
 pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
@@ -33,8 +34,6 @@ pub struct Ledger {
     pub(crate) started: u64,
     /// How many seeds have been used. A run that is made again has a new number and its old seed.
     pub(crate) seeds: u64,
-    /// How many seeds in a row, from the first, have drawn a plan at speed.
-    pub(crate) first_seeds_at_speed: u64,
     /// For each action that a plan has declared, the seed whose run must carry it out.
     #[serde(default)]
     pub(crate) action_owners: BTreeMap<String, u64>,
@@ -76,6 +75,14 @@ pub(crate) struct Attempt {
     pub setbacks: u8,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replay: Option<Replay>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_extra: bool,
+}
+
+impl Attempt {
+    pub fn of(seed: u64) -> Attempt {
+        Attempt { seed, setbacks: 0, replay: None, is_extra: false }
+    }
 }
 
 /// Identifies a run within its hunt, and displays as the name of its folder.
@@ -103,9 +110,9 @@ pub struct Tally {
     /// The signatures that the plan itself lists as known. Each stands for every bug that has it.
     #[serde(default)]
     pub(crate) listed_by_plan: BTreeSet<String>,
-    /// What the runs at speed found, and how many of those finished. They add to nothing else.
     pub leads: Vec<Lead>,
-    pub runs_at_speed: u64,
+    #[serde(default)]
+    pub extra: ExtraRuns,
     /// Why the hunt ended early, and the runs that reached no verdict.
     pub problems: Vec<String>,
     /// The runs that keep their record and logs.
@@ -115,11 +122,12 @@ pub struct Tally {
     pub unarchived: BTreeSet<u64>,
     /// The result of shrinking each run, by its number.
     pub reductions: BTreeMap<u64, Reduction>,
-    /// The kinds of fault that every run left out.
+    /// The kinds of fault that every run but the extra ones left out.
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     pub operations: Counts,
     pub violated_keys: u64,
     pub store_failures: u64,
+    /// Of the runs that were not extra.
     pub coverage: Coverage,
     pub lost: u64,
     pub starved: u64,
@@ -130,6 +138,9 @@ pub struct Tally {
     /// The most runs, and the most machines with a run, at any one time.
     pub most_runs: usize,
     pub most_machines: usize,
+    /// The same for the runs of the search that were not extra.
+    #[serde(default)]
+    pub most_own_runs: usize,
     /// Why the latest run was lost or starved.
     pub(crate) last_setback: Option<String>,
     /// The seed of the first run that was given up after it had failed.
@@ -137,6 +148,9 @@ pub struct Tally {
     /// How many runs passed and confirmed no fix, and the step that the last of them lacked.
     #[serde(default)]
     pub(crate) missed_steps: (u64, String),
+    /// How many runs showed the failure that was said to be fixed.
+    #[serde(default)]
+    pub(crate) recurrences: u64,
     /// Whether a run of the first seed has a verdict. Only that one must inject every kind of fault.
     pub(crate) has_first_run: bool,
     /// How many runs failed, and showed nothing that an earlier one had not.
@@ -154,13 +168,34 @@ pub struct Finding {
     pub first_seen: Duration,
     pub run: RunName,
     pub vars: Vars,
-    /// How many runs showed it, and how.
-    pub runs: u64,
+    /// How it showed in the extra runs, and in the others.
+    #[serde(flatten)]
+    pub own: Seen,
     #[serde(default)]
-    pub sightings: Sightings,
+    pub extra: Seen,
+    #[serde(default)]
+    pub engine_of_run: Engine,
     /// The latest run that showed it in a way that neither an earlier run nor the earlier build had.
     #[serde(default)]
     pub unusual_run: Option<RunName>,
+}
+
+/// How many runs showed a failure, and how.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    pub runs: u64,
+    #[serde(default)]
+    pub sightings: Sightings,
+}
+
+impl Finding {
+    pub fn runs(&self) -> u64 {
+        self.own.runs + self.extra.runs
+    }
+
+    pub(crate) fn seen(&self, in_extra_runs: bool) -> &Seen {
+        if in_extra_runs { &self.extra } else { &self.own }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,14 +222,10 @@ impl Ledger {
     }
 
     /// What a later hunt compares itself with.
-    pub fn as_build(&self, name: &str, files: Option<String>) -> Build {
-        let tally = &self.tally;
-        let failures = tally.findings.iter().map(|finding| (finding.failure.signature.clone(), finding.runs));
-        let (runs, episodes) = (tally.runs(), tally.coverage.episodes);
-        let pace = self.searched_for.map(|time| Pace { episodes, time, jobs: tally.most_runs });
-        let sightings =
-            tally.findings.iter().map(|it| (it.failure.signature.clone(), it.sightings.clone())).collect();
-        Build { name: name.to_owned(), runs, episodes, failures: failures.collect(), sightings, files, pace }
+    pub fn as_build(&self, name: &str, engine: Engine, files: Option<String>) -> Build {
+        let (figures, jobs) = (self.tally.figures(), self.tally.most_own_runs);
+        let pace = self.searched_for.map(|time| Pace { episodes: figures.episodes, time, jobs });
+        Build { name: name.to_owned(), engine, files, pace, ..figures }
     }
 
     /// Whether this ledger lacks anything that an `earlier` read of it had, and that a hunt never takes back.
@@ -223,24 +254,53 @@ impl Tally {
         }
     }
 
+    /// How many of those were not extra.
+    pub fn own_runs(&self) -> u64 {
+        self.runs() - self.extra.runs()
+    }
+
+    /// The runs, the episodes and the failures on each engine.
+    pub(crate) fn figures(&self) -> Build {
+        let of = |runs, coverage: &Coverage, is_extra| {
+            let seen = self.findings.iter().map(|it| (it.failure.signature.clone(), it.seen(is_extra)));
+            let (failures, sightings) = seen
+                .filter(|(_, seen)| seen.runs > 0)
+                .map(|(signature, seen)| {
+                    ((signature.clone(), seen.runs), (signature, seen.sightings.clone()))
+                })
+                .unzip();
+            Build { runs, episodes: coverage.episodes, failures, sightings, ..Build::default() }
+        };
+        let extra = of(self.extra.runs(), &self.extra.coverage, true);
+        Build {
+            had_both_engines: extra.runs > 0 && self.extra.problem.is_none(),
+            extra: (extra.runs > 0 || !extra.failures.is_empty()).then(|| Box::new(extra)),
+            ..of(self.own_runs(), &self.coverage, false)
+        }
+    }
+
     /// How many counted runs had this [outcome](Summary::outcomes). Once the findings are full, no more are wanted.
     pub(crate) fn runs_with(&self, outcome: &str) -> u64 {
-        let of_verdict = self.verdicts.iter().find(|(verdict, _)| verdict.to_string() == outcome);
+        let of_verdicts = self.verdicts.iter().flat_map(|(verdict, runs)| {
+            let extra = self.extra.verdicts.get(verdict).copied().unwrap_or(0);
+            [(outcome_of(*verdict, false), runs - extra), (outcome_of(*verdict, true), extra)]
+        });
+        let mut counts = of_verdicts.chain([(UNFIT.to_owned(), self.extra.unfit.len() as u64)]);
         let of_signature = self.findings.iter().find(|finding| finding.failure.signature == outcome);
         let otherwise = if self.findings.len() < MAX_FINDINGS { 0 } else { RUNS_KEPT_IN_FULL };
         let of_lead = self.leads.iter().find(|lead| lead.outcome() == outcome).map(|lead| lead.runs);
-        of_verdict
-            .map(|(_, runs)| *runs)
-            .or(of_signature.map(|finding| finding.runs))
+        (counts.find_map(|(it, runs)| (it == outcome).then_some(runs)))
+            .or(of_signature.map(Finding::runs))
             .or(of_lead)
             .unwrap_or(otherwise)
     }
 
-    /// The signatures that a run showed in a way that neither the counted runs nor the `base` did.
+    /// The signatures that a run showed in a way that neither the counted runs nor the `base` did on its engine.
     pub(crate) fn unusual_in(&self, summary: &Summary, base: Option<&Build>) -> Vec<String> {
+        let base = base.and_then(|base| base.by_engine().nth(summary.is_extra.into()));
         let is_unusual = |(signature, sightings): &(&String, &Sightings)| {
-            let so_far =
-                self.findings.iter().find(|it| it.failure.signature == **signature).map(|it| &it.sightings);
+            let finding = self.findings.iter().find(|it| it.failure.signature == **signature);
+            let so_far = finding.map(|it| &it.seen(summary.is_extra).sightings);
             let before = base.and_then(|base| base.sightings.get(*signature));
             before.is_some() && sightings.adds_to(&Vec::from_iter(before.into_iter().chain(so_far)))
         };
@@ -255,48 +315,54 @@ impl Tally {
     pub(crate) fn add_failures(&mut self, run: RunName, summary: &Summary, is_saved: bool) -> bool {
         let mut is_example = false;
         for failure in &summary.failures {
-            let (first_seen, vars) = (summary.seen, summary.vars.clone());
-            let sightings = summary.sightings.get(&failure.signature).cloned().unwrap_or_default();
-            let has_room = self.findings.len() < MAX_FINDINGS;
-            match self.findings.iter_mut().find(|same| same.failure.signature == failure.signature) {
-                Some(same) => {
-                    same.runs += 1;
-                    same.sightings.add(&sightings);
-                    // Runs do not finish in the order in which they fail.
-                    if is_saved && first_seen < same.first_seen {
-                        (same.failure, same.first_seen, same.run, same.vars) =
-                            (failure.clone(), first_seen, run, vars);
-                        is_example = true;
-                    }
-                }
-                None if has_room => {
+            let example = Finding {
+                failure: failure.clone(),
+                first_seen: summary.seen,
+                run,
+                vars: summary.vars.clone(),
+                own: Seen::default(),
+                extra: Seen::default(),
+                engine_of_run: summary.engine,
+                unusual_run: None,
+            };
+            let index = self.findings.iter().position(|same| same.failure.signature == failure.signature);
+            let finding = match index {
+                Some(index) => &mut self.findings[index],
+                None if self.findings.len() < MAX_FINDINGS => {
                     assert!(is_saved, "a finding is counted only once its run is saved");
-                    let failure = failure.clone();
-                    self.findings.push(Finding {
-                        failure,
-                        first_seen,
-                        run,
-                        vars,
-                        runs: 1,
-                        sightings,
-                        unusual_run: None,
-                    });
-                    is_example = true;
+                    self.findings.push(example.clone());
+                    self.findings.last_mut().expect("it was just added")
                 }
                 None => {
-                    self.note_problem(&format!("only the first {MAX_FINDINGS} distinct failures are listed"))
+                    self.note_problem(&format!("only the first {MAX_FINDINGS} distinct failures are listed"));
+                    continue;
                 }
+            };
+            // Runs do not finish in the order in which they fail.
+            if index.is_none() || is_saved && example.first_seen < finding.first_seen {
+                let (own, extra) = (take(&mut finding.own), take(&mut finding.extra));
+                *finding = Finding { own, extra, unusual_run: finding.unusual_run, ..example };
+                is_example = true;
             }
+            let seen = if summary.is_extra { &mut finding.extra } else { &mut finding.own };
+            seen.runs += 1;
+            summary.sightings.get(&failure.signature).into_iter().for_each(|it| seen.sightings.add(it));
         }
         is_example
     }
 
     /// Adds all of a run but its failures.
     pub(crate) fn add_figures(&mut self, summary: Summary) {
-        if self.runs() == 0 {
-            self.kinds_left_out.clone_from(&summary.kinds_left_out);
+        if summary.is_extra {
+            *self.extra.verdicts.entry(summary.verdict).or_default() += 1;
+            self.extra.coverage.add(summary.coverage);
+        } else {
+            if self.own_runs() == 0 {
+                self.kinds_left_out.clone_from(&summary.kinds_left_out);
+            }
+            self.kinds_left_out.retain(|kind, _| summary.kinds_left_out.contains_key(kind));
+            self.coverage.add(summary.coverage);
         }
-        self.kinds_left_out.retain(|kind, _| summary.kinds_left_out.contains_key(kind));
         *self.verdicts.entry(summary.verdict).or_default() += 1;
         *self.verdicts_of_new_failures.entry(summary.verdict_of_new_failures).or_default() += 1;
         for Failure { verdict, count, .. } in summary.failures {
@@ -307,6 +373,5 @@ impl Tally {
             } += count;
         }
         self.operations += summary.operations;
-        self.coverage.add(summary.coverage);
     }
 }

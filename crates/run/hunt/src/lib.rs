@@ -12,8 +12,10 @@
 
 mod comparison;
 mod conclusion;
-mod confidence;
+mod engines;
+mod gate;
 mod hunt;
+mod idle_stretches;
 mod late_runs;
 mod leads;
 mod ledger;
@@ -27,15 +29,18 @@ mod simulation;
 mod slots;
 mod summary;
 
-pub use conclusion::{Conclusion, Confirmation, Gone};
-pub use confidence::FailureRate;
+pub use conclusion::{Conclusion, Confirmation};
+pub use engines::{ExtraRuns, Slots};
+pub use gate::Gate;
 pub use hunt::{Directive, Hunt, Loss, RunState, Saved};
 pub use leads::Lead;
-pub use ledger::{Finding, KeptRun, Ledger, RunName, Tally};
+pub use ledger::{Finding, KeptRun, Ledger, RunName, Seen, Tally};
 pub use loads::{Rates, draw_load};
 pub use orders::{Order, Plans};
+pub use results::FailureRate;
 pub use settings::{Build, Fix, Pace, Settings};
 pub use shrinking::{Reduction, Shrinking};
 pub use sightings::Sightings;
 pub use slots::{SATURATED, next_slots};
 pub use summary::{Coverage, Summary, clip};
+pub use verdict::Gone;

@@ -37,7 +37,8 @@ pub enum Rates {
     /// In true time, where a lighter load gives a run no more episodes, and less data to move.
     #[default]
     NearThePlans,
-    /// In virtual time, where the load is most of a run's cost, and an idle minute is cheap.
+    /// In virtual time. Most runs have the fastest rate, since a lighter load saves less CPU than it loses checkpoints and
+    /// requests in flight (journal/simulated-search.md).
     Light,
 }
 
@@ -64,7 +65,7 @@ pub fn draw_load(plan: &mut Plan, rates: Rates) {
         draw_rate(workload, &mut shape, rates, &mut rng);
         // The plan's scripts may have been timed against each other.
         if rng.random_bool(0.25) && has_time && plan.faults.scripts.is_empty() {
-            draw_idle(workload, &mut shape, rates, &mut rng);
+            draw_idle(workload, &mut shape, &mut rng);
         }
     }
     workload.shape = Some(shape);
@@ -97,7 +98,7 @@ fn draw_rate(workload: &mut Workload, shape: &mut Shaping, rates: Rates, rng: &m
     let (planned, (lightest, heaviest)) = (workload.rate, LIGHT_RATES);
     let (peak, least, steady_chance, shares) = match rates {
         Rates::Light => {
-            (if planned == 0 { heaviest } else { planned.min(heaviest) }, lightest, 0.15, (0.05, 0.3))
+            (if planned == 0 { heaviest } else { planned.min(heaviest) }, lightest, 0.85, (0.05, 0.3))
         }
         _ => (planned, MIN_TRUE_RATE.max(planned / 5), 0.4, (0.3, 0.7)),
     };
@@ -109,12 +110,9 @@ fn draw_rate(workload: &mut Workload, shape: &mut Shaping, rates: Rates, rng: &m
     }
 }
 
-/// One stretch, in the middle of the load.
-fn draw_idle(workload: &Workload, shape: &mut Shaping, rates: Rates, rng: &mut ChaCha8Rng) {
-    let (shortest, longest) = match rates {
-        Rates::Light => (Duration::from_secs(5), MAX_IDLE),
-        _ => (Duration::from_secs(1), MAX_IDLE.min(workload.duration / 8)),
-    };
+/// One short stretch, in the middle of the load. A simulation also has [long ones](crate::idle_stretches).
+fn draw_idle(workload: &Workload, shape: &mut Shaping, rng: &mut ChaCha8Rng) {
+    let (shortest, longest) = (Duration::from_secs(1), MAX_IDLE.min(workload.duration / 8));
     shape.idle = Some(log_uniform_time(rng, shortest, longest));
     shape.idle_after = Duration::from_secs(workload.duration.as_secs() / 2).min(MAX_IDLE_AFTER);
 }
@@ -198,6 +196,12 @@ mod tests {
         {
             assert!(plan.workload.rate >= 40 && plan.workload.peak_rate() <= 1000, "{:?}", plan.workload);
         }
+    }
+
+    #[test]
+    fn most_simulated_runs_have_the_plans_rate_throughout() {
+        let plans = drawn("workload.rate = 500", Rates::Light);
+        assert!((70..100).contains(&plans.iter().filter(|plan| plan.workload.rate == 500).count()));
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! What a hunt was asked to do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::Plan;
+use plan::{Engine, Plan};
 use serde::{Deserialize, Serialize};
 
-use crate::{FailureRate, Rates, Sightings};
+use crate::{FailureRate, Sightings, Summary};
 
 /// One cluster of the slowest store that we have tested completes an episode in less.
 const SLOWEST_EPISODE: Duration = Duration::from_secs(60);
@@ -14,12 +14,24 @@ const SLOWEST_EPISODE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Settings {
     pub first_seed: u64,
+    /// The engine of the runs that count toward a pass.
+    #[serde(default)]
+    pub engine: Engine,
+    /// Whether the hunt makes [extra runs](crate::ExtraRuns) too, unless it `cannot_simulate`.
+    #[serde(default)]
+    pub both_engines: bool,
+    #[serde(default)]
+    pub cannot_simulate: Option<String>,
+    /// Until real runs have completed this many episodes, the hunt has as many of them at once as it would with no others.
+    #[serde(default)]
+    pub real_episodes_first: u64,
     /// How long the search lasts.
     pub time: Duration,
     /// The length of each run's load, if the user chose it.
     pub load: Option<Duration>,
+    /// Whether the user chose the rate too.
     #[serde(default)]
-    pub rates: Rates,
+    pub is_rate_fixed: bool,
     /// The most runs at once, on all machines together.
     pub jobs: usize,
     pub fail_fast: bool,
@@ -37,6 +49,9 @@ pub struct Settings {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Build {
     pub name: String,
+    /// The engine of the runs that the figures are of.
+    #[serde(default)]
+    pub engine: Engine,
     pub runs: u64,
     pub episodes: u64,
     /// How many runs showed each signature.
@@ -49,9 +64,14 @@ pub struct Build {
     pub files: Option<String>,
     #[serde(default)]
     pub pace: Option<Pace>,
+    /// The same figures for the hunt's extra runs, and whether it made those to its end.
+    #[serde(default)]
+    pub extra: Option<Box<Build>>,
+    #[serde(default)]
+    pub had_both_engines: bool,
 }
 
-/// A hunt completed so many `episodes` in this `time`, with up to `jobs` runs at once.
+/// A hunt completed so many `episodes` in this `time`, with up to `jobs` runs at once. Neither counts its extra runs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pace {
     pub episodes: u64,
@@ -60,14 +80,54 @@ pub struct Pace {
 }
 
 impl Build {
+    /// The figures of one run.
+    pub fn of_run(summary: &Summary) -> Build {
+        Build {
+            engine: summary.engine,
+            runs: 1,
+            episodes: summary.coverage.episodes,
+            failures: summary.failures.iter().map(|failure| (failure.signature.clone(), 1)).collect(),
+            sightings: summary.sightings.clone(),
+            ..Build::default()
+        }
+    }
+
+    /// Sums the figures of `more` runs on the same engine with its own.
+    pub fn add_runs(&mut self, more: &Build) {
+        self.runs = self.runs.saturating_add(more.runs);
+        self.episodes = self.episodes.saturating_add(more.episodes);
+        for (signature, runs) in &more.failures {
+            let own = self.failures.entry(signature.clone()).or_default();
+            *own = own.saturating_add(*runs);
+        }
+        for (signature, sightings) in &more.sightings {
+            self.sightings.entry(signature.clone()).or_default().add(sightings);
+        }
+    }
+
+    /// Its own figures, and then those of its extra runs.
+    pub(crate) fn by_engine(&self) -> impl Iterator<Item = &Build> {
+        std::iter::once(self).chain(self.extra.as_deref())
+    }
+
+    /// The failures that any run showed.
+    pub(crate) fn signatures(&self) -> BTreeSet<&str> {
+        self.by_engine().flat_map(|figures| figures.failures.keys()).map(String::as_str).collect()
+    }
+
     /// Adds the failures of an `earlier` hunt with the same name, if it had the same files. A name such as a branch's passes
     /// from build to build, and a failure that was fixed meanwhile must not stay known.
     ///
     /// The counts are not summed, since a coordinator's successor may add the same hunt again.
     pub fn add(&mut self, earlier: Build) {
-        if self.files.is_none() || self.files != earlier.files {
-            return;
+        if self.files.is_some() && self.files == earlier.files && self.engine == earlier.engine {
+            self.add_figures(earlier);
         }
+    }
+
+    fn add_figures(&mut self, earlier: Build) {
+        self.had_both_engines |= earlier.had_both_engines;
+        earlier.extra.into_iter().for_each(|extra| self.extra.get_or_insert_default().add_figures(*extra));
         (self.runs, self.episodes) = (self.runs.max(earlier.runs), self.episodes.max(earlier.episodes));
         self.pace = self.pace.into_iter().chain(earlier.pace).min_by_key(|pace| pace.episodes);
         for (signature, runs) in earlier.failures {
@@ -87,6 +147,15 @@ pub struct Fix {
     pub before: FailureRate,
     /// How many runs must pass. The number is fixed beforehand, since runs that fail end sooner than those that pass.
     pub runs: u64,
+    /// Those runs show that the failure has become over this many times as rare.
+    #[serde(default)]
+    pub fall: u32,
+    /// The simulated plan's seed, if the rate is that of its variations. The hunt's seeds are then variations of it.
+    #[serde(default)]
+    pub varies: Option<u64>,
+    /// Whether the hunt ends as soon as this failure recurs, and at no other.
+    #[serde(default)]
+    pub ends_at_recurrence: bool,
 }
 
 impl Settings {

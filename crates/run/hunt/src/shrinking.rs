@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::Plan;
+use plan::{Engine, Plan};
 use serde::{Deserialize, Serialize};
 use shrink::{Best, Search, Trial, is_reproduced};
 
@@ -146,7 +146,13 @@ impl Hunt {
             match repeat.map(|it| (it.trial, it.plan)).or_else(|| search.propose(left, jobs)) {
                 Some((trial, plan)) => {
                     shrinkings.trials.insert(number, Proposed { run, trial, plan: plan.clone() });
-                    return Some(Order { number, plan: Plan { seed, ..plan }, goes_on: *goes_on });
+                    // A run is named by its seed, or in simulation by its variation of the seed that the search chose.
+                    search.set_variation(trial, seed);
+                    let plan = match plan.engine {
+                        Engine::Real => Plan { seed, ..plan },
+                        Engine::Simulated => Plan { variation: Some(seed), ..plan },
+                    };
+                    return Some(Order { number, plan, goes_on: *goes_on, is_extra: false });
                 }
                 None if under_way == 0 => drop(shrinkings.open.remove(&run)),
                 None => {}
@@ -176,17 +182,19 @@ impl Hunt {
         reduction.took = shrinkings.now.saturating_sub(self.ledger.searched_for?);
         // An earlier coordinator may have come further, or measured a plan of as many steps.
         let rank = |steps, reproduced, tries, fresh| {
-            (is_reproduced(reproduced, fresh), Reverse(steps), fresh, tries)
+            (summary.engine.is_simulated() || is_reproduced(reproduced, fresh), Reverse(steps), fresh, tries)
         };
         let so_far =
             reduction.steps.map(|steps| rank(steps, reduction.reproduced, reduction.tries, reduction.fresh));
-        let Best { plan, steps, reproduced, tries, fresh } = search.best()?;
+        let unreproduced = || search.best().map(|best| (best.plan.clone(), best));
+        let (plan, Best { steps, reproduced, tries, fresh, .. }) =
+            search.results().into_iter().next().or_else(unreproduced)?;
         if Some(rank(steps, reproduced, tries, fresh)) < so_far && !shrinkings.overtaken.contains(&run) {
             return None;
         }
         shrinkings.overtaken.insert(run);
         *reduction = Reduction { steps: Some(steps), reproduced, tries, fresh, ..reduction.clone() };
-        shrinkings.new_plans.insert(run, plan.clone());
+        shrinkings.new_plans.insert(run, plan);
         Some(())
     }
 

@@ -4,13 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{Fault, Overrides, Plan, Script, Step};
+use plan::{Engine, Fault, Overrides, Plan, Script, Step};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shrink::{Origin, Schedule, Search};
 use verdict::{Failure, Verdict};
 
 use crate::*;
+
+mod both_engines;
 
 const PLAN: &str = "store = { nodes = 5, port = 1, command = ['db'], adapter.kind = 'refstore' }
     workload.duration = '20s'
@@ -24,9 +26,7 @@ struct OnePlan(Plan);
 
 impl Plans for OnePlan {
     fn with_seed(&self, seed: u64) -> Result<Plan, String> {
-        // A plan at speed stands for one that draws its speed.
-        let is_slowed = self.0.store.is_at_speed() && seed % 2 == 1;
-        Ok(Plan { seed, ..if is_slowed { self.0.at_speed(1).unwrap() } else { self.0.clone() } })
+        Ok(Plan { seed, ..self.0.clone() })
     }
     fn inform(&self, _: &mut Plan) {}
     fn replay_in(&self, _: &mut Plan) {}
@@ -42,14 +42,15 @@ enum Fate {
     /// The run is invalid for a suspicion, from 3 s before its end.
     Garbles,
     Crashes,
-    /// The run passes, and one of its steps never takes effect.
+    /// One of the run's steps never takes effect. It passes, or is invalid if no other step has that kind.
     MissesAStep,
     /// The run starves, and also has a failure that may be known.
     StarvesAndFails,
+    /// The simulation ends at a call that is not emulated.
+    CallsTooMuch,
 }
 
 impl Fate {
-    /// At any speed.
     fn rules_out_a_pass(self) -> bool {
         matches!(self, Fate::Fails | Fate::Garbles)
     }
@@ -85,6 +86,7 @@ struct World {
     /// The truth, by run number: each run's seed, and those that were saved, given up and counted.
     seeds: BTreeMap<u64, u64>,
     replays: BTreeSet<u64>,
+    extra: BTreeSet<u64>,
     saved: BTreeSet<u64>,
     given_up: BTreeSet<u64>,
     counted: BTreeMap<u64, Fate>,
@@ -118,6 +120,7 @@ impl World {
             now_s: 0,
             seeds,
             replays: BTreeSet::new(),
+            extra: BTreeSet::new(),
             saved,
             given_up,
             counted,
@@ -139,12 +142,18 @@ impl World {
         // As the concluding command does. A machine that is not in `machines` stays away.
         self.machines.keys().for_each(|name| self.hunt.note_heard(name));
         let tally = self.hunt.ledger().tally.clone();
-        let left_out = self.counted.iter().filter(|(run, fate)| {
-            self.replays.contains(run) && !fate.rules_out_a_pass() && **fate != Fate::Crashes
-                || matches!(fate, Fate::StarvesAndFails | Fate::MissesAStep)
-        });
-        let of_search = (self.counted.len() - left_out.count()) as u64 - tally.runs_at_speed;
-        assert_eq!((tally.runs(), tally.coverage.episodes), (of_search, of_search * EPISODES_A_RUN));
+        let counts = |(run, fate): &(&u64, &Fate)| match fate {
+            Fate::Fails | Fate::Garbles => true,
+            Fate::Crashes => !self.extra.contains(run),
+            Fate::StarvesAndFails | Fate::MissesAStep | Fate::CallsTooMuch => false,
+            Fate::IsInvalid if self.extra.contains(run) => false,
+            _ => !self.replays.contains(run),
+        };
+        let (extra, own): (Vec<_>, Vec<_>) =
+            self.counted.iter().filter(counts).partition(|(run, _)| self.extra.contains(run));
+        let figures = |runs: Vec<_>| (runs.len() as u64, runs.len() as u64 * EPISODES_A_RUN);
+        assert_eq!((tally.own_runs(), tally.coverage.episodes), figures(own));
+        assert_eq!((tally.extra.runs(), tally.extra.coverage.episodes), figures(extra));
         let conclusion = tally.conclude(&self.settings);
         assert!(conclusion.verdict != Verdict::Pass || !self.has_heard_of_failure);
         (self, tally, conclusion)
@@ -172,6 +181,7 @@ impl World {
     /// One batch of the coordinator's.
     fn serve(&mut self, names: &[String]) {
         let (mut answers, mut has_heard, now) = (Vec::new(), false, self.now());
+        self.hunt.capacity = (2 * names.len()).into();
         for name in names {
             let machine = self.machines.get_mut(name).unwrap();
             if self.now_s >= machine.away_until_s && !self.rng.random_bool(5.0 * self.trouble) {
@@ -243,11 +253,12 @@ impl World {
         }
         for order in orders {
             assert!(self.seeds.insert(order.number, order.plan.seed).is_none(), "a number was used twice");
-            let is_replay = self.plans.0.store.is_at_speed() && order.plan.faults.kinds.is_empty();
+            let is_replay = self.settings.both_engines && order.plan.faults.kinds.is_empty();
+            self.extra.extend(order.is_extra.then_some(order.number));
             self.replays.extend(is_replay.then_some(order.number));
             let fate = (self.fate)(&order.plan, &mut self.rng);
-            let ends_s =
-                self.now_s + order.plan.workload.duration.as_secs() / if fate == Fate::Fails { 2 } else { 1 };
+            let divisor = if fate == Fate::Fails { 2 } else { 1 } * if order.is_extra { 2 } else { 1 };
+            let ends_s = self.now_s + order.plan.workload.duration.as_secs() / divisor;
             let run = (order.number, Run { order, fate, ends_s, is_cancelled: false, saved_s: None });
             machine.runs.extend((!is_lost).then_some(run));
         }
@@ -299,26 +310,36 @@ impl Run {
 
     fn summary(&self, fate: Fate) -> Summary {
         let verdict = match fate {
+            Fate::MissesAStep if self.order.plan.seed.is_multiple_of(2) => Verdict::Invalid,
             Fate::Passes | Fate::MissesAStep => Verdict::Pass,
             Fate::Fails | Fate::StarvesAndFails => Verdict::Violation,
             Fate::Crashes => Verdict::StoreFailure,
-            Fate::IsInvalid | Fate::Starves | Fate::Garbles => Verdict::Invalid,
+            Fate::IsInvalid | Fate::Starves | Fate::Garbles | Fate::CallsTooMuch => Verdict::Invalid,
         };
         let known =
             self.order.plan.known_failures.iter().find(|it| it.signature == STALE).map(|it| it.note.clone());
         let is_known = fate == Fate::Fails && known.is_some();
         let failure = Failure { signature: STALE.into(), verdict, count: 1, example: String::new(), known };
-        let (counts, failures) =
-            (!self.order.plan.store.is_at_speed(), (verdict < Verdict::Invalid).then_some(failure));
-        let verdict = if counts { verdict } else { Verdict::Invalid };
+        // A simulated crash is a lead whose control has failed.
+        let (engine, failure) = (self.order.plan.engine, (verdict < Verdict::Invalid).then_some(failure));
+        let is_lead = engine.is_simulated() && fate == Fate::Crashes;
+        let verdict = if is_lead { Verdict::Invalid } else { verdict };
+        let is_unfit = is_lead || fate == Fate::CallsTooMuch;
+        let lead = |failure| {
+            let mut lead = Lead::after(kills_in_turn(), failure);
+            lead.stands = !is_lead;
+            lead
+        };
         Summary {
-            is_at_speed: !counts,
-            suspicion: (fate == Fate::Garbles).then(|| "a reply was unreadable".into()),
-            leads: failures.iter().filter(|_| !counts).map(|it| Lead::after(kills_in_turn(), it)).collect(),
+            engine,
+            is_extra: false,
+            simulator_problem: is_unfit.then(|| "n1 called msgget".into()),
+            suspicion: (fate == Fate::Garbles || is_unfit).then(|| "a reply was unreadable".into()),
+            leads: failure.iter().filter(|_| engine.is_simulated() && !is_known).map(lead).collect(),
             verdict,
             verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
             verdict_in_a_gate: if is_known { Verdict::Pass } else { verdict },
-            failures: Vec::from_iter(failures.filter(|_| counts)),
+            failures: Vec::from_iter(failure.filter(|_| !is_lead)),
             sightings: BTreeMap::new(),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
             vars: Default::default(),
@@ -383,7 +404,7 @@ fn of_a_thousand_runs_with_a_known_failure_three_are_saved_and_all_are_counted()
     let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
     let (world, tally, _) =
         World::new(0, Settings { against, ..settings(15) }, 500, 0.0).run(|_, _| Fate::Fails);
-    assert_eq!((world.saved.len(), tally.findings[0].runs, tally.most_machines), (3, 1000, 500));
+    assert_eq!((world.saved.len(), tally.findings[0].runs(), tally.most_machines), (3, 1000, 500));
 }
 
 #[test]
@@ -434,7 +455,7 @@ fn a_failure_is_new_known_or_gone_against_an_earlier_build() {
     let hunt = |against, fate| World::new(0, Settings { against, ..settings(100) }, 2, 0.0).run(fate);
     let fails: fn(&Plan, &mut ChaCha8Rng) -> Fate = |_, rng| sometimes(0.5, Fate::Fails, rng);
     let [good, bad] = [|_: &Plan, _: &mut ChaCha8Rng| Fate::Passes, fails]
-        .map(|fate| hunt(None, fate).0.hunt.ledger().as_build("earlier", None));
+        .map(|fate| hunt(None, fate).0.hunt.ledger().as_build("earlier", Engine::Real, None));
     assert_eq!(hunt(Some(good), fails).2.verdict_of_new_failures, Verdict::Violation);
     let (_, _, known) = hunt(Some(bad.clone()), fails);
     assert_eq!(
@@ -451,7 +472,7 @@ fn a_failure_is_new_known_or_gone_against_an_earlier_build() {
 fn a_known_failure_that_has_become_far_more_frequent_is_new_unless_the_plan_lists_it() {
     let rare: fn(&Plan, &mut ChaCha8Rng) -> Fate = |_, rng| sometimes(0.05, Fate::Fails, rng);
     let world = |seed, against| World::new(seed, Settings { against, ..settings(200) }, 8, 0.0);
-    let base = |seed| world(seed, None).run(rare).0.hunt.ledger().as_build("earlier", None);
+    let base = |seed| world(seed, None).run(rare).0.hunt.ledger().as_build("earlier", Engine::Real, None);
     let bases = Vec::from_iter((0..SEEDS).map(base).filter(|base| !base.failures.is_empty()));
     let is_stopped = |world: World, fate| world.run(fate).2.verdict_of_new_failures != Verdict::Pass;
     let stops = |fate| {
@@ -484,7 +505,14 @@ fn a_stale_read_is_compared_with_an_earlier_builds_lost_writes_and_not_the_rever
 
 #[test]
 fn a_fix_is_confirmed_only_by_all_the_runs_that_its_confidence_needs() {
-    let fix = Fix { signatures: vec![STALE.into()], before: FailureRate { failed: 10, tries: 20 }, runs: 16 };
+    let fix = Fix {
+        signatures: vec![STALE.into()],
+        before: FailureRate { failed: 10, tries: 20 },
+        runs: 16,
+        fall: 1,
+        varies: None,
+        ends_at_recurrence: false,
+    };
     // Not even an earlier build that had the failure excuses it.
     let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
     let confirm = |seed, seconds, fate| {
@@ -524,9 +552,26 @@ fn a_finding_is_shrunk_to_the_step_that_it_needs_although_coordinators_are_repla
 }
 
 #[test]
+fn a_simulated_finding_is_shrunk_to_a_plan_with_the_seeds_of_a_trial_that_failed() {
+    // One variation in four fails, so the plan of any other trial would soon show.
+    fn fails(plan: &Plan) -> bool {
+        plan.variation.is_none_or(|variation| (plan.seed ^ variation).is_multiple_of(4))
+    }
+    for seed in 0..SEEDS / 5 {
+        let settings =
+            Settings { shrink: Some(Duration::from_secs(900)), engine: Engine::Simulated, ..settings(30) };
+        let mut world = World::new(seed, settings, 8, 0.001);
+        world.plans.0.engine = Engine::Simulated;
+        let (world, tally, _) = world.run(|plan, _| if fails(plan) { Fate::Fails } else { Fate::Passes });
+        let plan = &world.shrunk[&tally.findings[0].run.number];
+        assert!(plan.variation.is_some() && fails(plan), "seed {seed}");
+    }
+}
+
+#[test]
 fn runs_that_are_under_way_together_have_different_parts_of_the_search() {
     let World { mut hunt, plans, .. } = World::new(0, settings(100), 0, 0.0);
-    hunt.capacity = 6;
+    hunt.capacity = 6.into();
     let assign = |hunt: &mut Hunt, machine| {
         let parts =
             hunt.assign(Duration::ZERO, machine, 2, &plans).into_iter().map(|it| it.plan.faults.prior.part);
@@ -535,43 +580,6 @@ fn runs_that_are_under_way_together_have_different_parts_of_the_search() {
     assert_eq!(["a", "b"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(2, 6), (3, 6)]]);
     hunt.lose("a", &Loss::Preempted);
     assert_eq!(["c", "d"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(4, 6), (5, 6)]]);
-}
-
-#[test]
-fn a_lead_is_a_finding_only_once_a_replay_at_true_speed_shows_it_and_else_rules_out_a_pass() {
-    fn hunt(seed: u64, seconds: u64, fate: fn(&Plan, &mut ChaCha8Rng) -> Fate) -> (Tally, Conclusion) {
-        let jobs = if seconds > 20 { 4 } else { 1 };
-        let mut world = World::new(seed, Settings { jobs, ..settings(seconds) }, 2, 0.0005);
-        world.plans.0 = world.plans.0.at_speed(4).unwrap();
-        let (_, tally, conclusion) = world.run(fate);
-        (tally, conclusion)
-    }
-    fn fails_if(is_so: bool) -> Fate {
-        if is_so { Fate::Fails } else { Fate::Passes }
-    }
-    for seed in 0..SEEDS / 10 {
-        let (tally, clean) = hunt(seed, 300, |_, _| Fate::Passes);
-        assert!(clean.verdict == Verdict::Pass && tally.runs_at_speed > 10, "{:?}", clean.problems);
-
-        let (tally, doubted) = hunt(seed, 300, |plan, _| fails_if(plan.store.is_at_speed()));
-        assert_eq!(
-            (doubted.verdict, tally.findings.len(), tally.leads[0].replays),
-            (Verdict::Invalid, 0, 12)
-        );
-
-        // The kills of 150 ms are four times as long at true speed, and the first is five episodes before the lead.
-        let (tally, found) = hunt(seed, 300, |plan, _| {
-            let is_cause = |step: &Step| {
-                step.fault.groups()[0].0 == ["n1"] && step.fixed_length() == Some(Duration::from_millis(600))
-            };
-            fails_if(
-                plan.store.is_at_speed() || plan.faults.scripts.iter().flat_map(|it| &it.steps).any(is_cause),
-            )
-        });
-        assert!(found.verdict == Verdict::Violation && tally.has_reproduced(&tally.leads[0]));
-        assert!(tally.leads[0].replays <= 4, "{:?}", tally.leads);
-    }
-    assert!(hunt(0, 20, |_, _| Fate::Passes).1.problems[0].contains("every run was at speed"));
 }
 
 #[test]
@@ -634,25 +642,6 @@ fn a_suspicion_rules_out_a_pass_even_if_its_run_is_lost_or_preempted() {
     assert!((0..4 * SEEDS).filter(|seed| was_unsaved(*seed)).count() > 0);
 }
 
-/// The run of seed 101 passes at true speed, and that of seed 102 crashes at speed as the hunt's time ends.
-#[test]
-fn a_crash_at_speed_is_dropped_only_once_its_replays_have_passed() {
-    fn hunt<const FATE_OF_REPLAYS: usize>() -> (Verdict, u64) {
-        let mut world = World::new(0, Settings { jobs: 1, first_seed: 101, ..settings(40) }, 1, 0.0);
-        world.plans.0 = world.plans.0.at_speed(4).unwrap();
-        let (_, tally, conclusion) = world.run(|plan, _| match plan.seed {
-            101 => Fate::Passes,
-            _ if plan.store.is_at_speed() => Fate::Crashes,
-            _ => [Fate::Passes, Fate::Crashes, Fate::Garbles, Fate::IsInvalid][FATE_OF_REPLAYS],
-        });
-        (conclusion.verdict, tally.runs())
-    }
-    assert_eq!(
-        [hunt::<0>(), hunt::<1>(), hunt::<2>(), hunt::<3>()],
-        [(Verdict::Pass, 1), (Verdict::StoreFailure, 2), (Verdict::Invalid, 4), (Verdict::Invalid, 1)]
-    );
-}
-
 #[test]
 fn only_the_first_run_that_declares_an_action_must_carry_it_out() {
     struct LaterSeedsRestart(Plan);
@@ -677,12 +666,19 @@ fn a_starved_run_is_made_again_although_it_had_a_known_failure_and_that_failure_
     let world = World::new(0, Settings { against, ..settings(200) }, 2, 0.0);
     let (_, tally, conclusion) = world.run(|_, rng| sometimes(0.1, Fate::StarvesAndFails, rng));
     assert_eq!((conclusion.verdict, conclusion.verdict_of_new_failures), (Verdict::Violation, Verdict::Pass));
-    assert_eq!(tally.starved, tally.findings[0].runs);
+    assert_eq!(tally.starved, tally.findings[0].runs());
 }
 
 #[test]
 fn a_run_that_missed_a_step_of_the_shrunk_plan_confirms_no_fix() {
-    let fix = Fix { signatures: vec![STALE.into()], before: FailureRate { failed: 10, tries: 20 }, runs: 16 };
+    let fix = Fix {
+        signatures: vec![STALE.into()],
+        before: FailureRate { failed: 10, tries: 20 },
+        runs: 16,
+        fall: 1,
+        varies: None,
+        ends_at_recurrence: false,
+    };
     let confirm =
         |fate| World::new(0, Settings { fix: Some(fix.clone()), ..settings(1000) }, 2, 0.0).run(fate);
     let (world, _, never) = confirm(|_, _| Fate::MissesAStep);

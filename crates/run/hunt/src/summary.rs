@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Vars};
+use plan::{Engine, FaultKind, Vars};
 use results::Counts;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use crate::{Lead, Sightings};
 /// A reason or an example may quote the store at any length.
 const MAX_TEXT_CHARS: usize = 1000;
 const MAX_CRASH_POINTS: usize = 500;
+/// The [outcome](Summary::outcomes) of an extra run with a [problem of the simulator](Summary::simulator_problem).
+pub(crate) const UNFIT: &str = "unfit for simulation";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -25,7 +27,12 @@ pub struct Summary {
     /// How each of those showed, by signature.
     pub sightings: BTreeMap<String, Sightings>,
     pub leads: Vec<Lead>,
-    pub is_at_speed: bool,
+    pub engine: Engine,
+    /// The hunt sets it.
+    #[serde(skip)]
+    pub(crate) is_extra: bool,
+    /// What the run shows the simulator to be unable to do for this store.
+    pub simulator_problem: Option<String>,
     /// The first reason against a pass.
     pub reason: Option<String>,
     /// The first one that is no failure, no lead and no shortfall. No other run can make up for it.
@@ -69,14 +76,17 @@ impl Summary {
         }
         let clipped = |failure: &Failure| Failure { example: clip(&failure.example), ..failure.clone() };
         let (issued, ok, failed, unknown) = (run_verdict.operations(), load.ok, load.failed, load.unknown);
-        // A run at speed lists its violated keys as unknown.
-        let has_violated_keys = leads.iter().any(|lead| lead.failure.verdict == Verdict::Violation);
         let is_suspicion = |reason: &&Reason| match reason.verdict {
             Verdict::Violation | Verdict::StoreFailure => false,
-            Verdict::Unknown => !has_violated_keys,
+            Verdict::Unknown => true,
             _ => !reason.is_shortfall(),
         };
-        let suspicion = run_verdict.reasons().iter().find(is_suspicion).map(|reason| clip(&reason.why));
+        let suspicion = match facts.filter(|facts| is_cancelled_simulation(facts) && result.leads.is_empty())
+        {
+            Some(facts) => suspicion_before_the_end(facts, result),
+            None => run_verdict.reasons().iter().find(is_suspicion).map(|reason| reason.why.clone()),
+        };
+        let suspicion = suspicion.map(|why| clip(&why));
         let only_fell_short = match result.failures.as_slice() {
             [] => result.only_lacks_coverage && leads.is_empty(),
             failures => {
@@ -92,7 +102,9 @@ impl Summary {
             failures: result.failures.iter().map(clipped).collect(),
             sightings: facts.map(|facts| Sightings::of_run(result, &facts.journal)).unwrap_or_default(),
             leads,
-            is_at_speed: result.run.is_at_speed(),
+            engine: result.engine,
+            is_extra: false,
+            simulator_problem: simulator_problem(result, facts).map(|why| clip(&why)),
             suspicion,
             reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
             vars: result.run.vars.clone(),
@@ -122,14 +134,45 @@ impl Summary {
 
     /// What the run is an example of: each of its signatures, and its verdict if it `counts` and has no failure.
     pub(crate) fn outcomes(&self, counts: bool) -> Vec<String> {
-        let verdict = (counts && self.failures.is_empty()).then(|| self.verdict.to_string());
+        let verdict = (counts && self.failures.is_empty()).then(|| outcome_of(self.verdict, self.is_extra));
         let failures = self.failures.iter().map(|failure| failure.signature.clone());
-        failures.chain(self.leads.iter().map(Lead::outcome)).chain(verdict).collect()
+        let leads = self.leads.iter().filter(|lead| !lead.stands).map(Lead::outcome);
+        let unfit = self.simulator_problem.iter().map(|_| UNFIT.to_owned());
+        failures.chain(leads).chain(verdict).chain(unfit).collect()
     }
 }
 
+fn is_cancelled_simulation(facts: &Facts) -> bool {
+    facts.plan.engine.is_simulated() && facts.problems.contains(&results::Problem::Cancelled)
+}
+
+/// A cancelled run does not wait for its store to recover, and reports that as a problem. A hunt cancels its last simulations
+/// itself, so of those it heeds only what the store did.
+fn suspicion_before_the_end(facts: &Facts, result: &RunResult) -> Option<String> {
+    let lost_replies = facts.log.iter().filter_map(verdict::rules_out_pass);
+    let undecided = result.run_verdict.reasons().iter().filter(|reason| reason.verdict == Verdict::Unknown);
+    lost_replies.chain(verdict::unexplained_hangs(facts)).chain(undecided.map(|it| it.why.clone())).next()
+}
+
+pub(crate) fn outcome_of(verdict: Verdict, is_extra: bool) -> String {
+    if is_extra { format!("extra {verdict}") } else { verdict.to_string() }
+}
+
+/// A control that shows a violation is no sign of one, since a violation is never the simulator's.
+fn simulator_problem(result: &RunResult, facts: Option<&Facts>) -> Option<String> {
+    let simulation = facts.filter(|_| result.engine.is_simulated())?.simulation.as_ref();
+    let why = result.run_verdict.reasons().first().map_or("", |reason| &reason.why);
+    let Some(simulation) = simulation.filter(|_| result.load.start.is_some()) else {
+        let failure = simulation.and_then(|it| it.failure.clone());
+        return Some(failure.unwrap_or_else(|| format!("a simulated run could not be made: {why}")));
+    };
+    let has_failed_control =
+        simulation.control.is_some_and(|it| ![Verdict::Pass, Verdict::Violation].contains(&it));
+    simulation.failure.clone().or(has_failed_control.then(|| why.to_owned()))
+}
+
 impl Coverage {
-    pub(crate) fn add(&mut self, more: Coverage) {
+    pub fn add(&mut self, more: Coverage) {
         self.episodes += more.episodes;
         self.leader_changes += more.leader_changes;
         self.restarts += more.restarts;

@@ -24,7 +24,7 @@ use analysis::streaming::{
 use anyhow::{Context, Result};
 use clock_sync::Follower;
 use coordination::RoleContext;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use history::{Header, Interval, Moment, OpId, Time};
 use record::{Summary, SuspectClocks, Timed, key_name};
 use recorder::{Fetcher, Tail, Urgency};
@@ -32,6 +32,7 @@ use rpc::Router;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, SetOnce, mpsc, watch};
 use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use verdict::{CheckConfig, Questions, ServiceAnswers, Violation};
 
 use self::blocking::{block_on, on_thread};
@@ -167,7 +168,11 @@ struct Checker {
     urgencies: Vec<Urgency>,
 }
 
-pub async fn serve(context: RoleContext) -> Result<()> {
+pub fn serve(context: RoleContext) -> BoxFuture<'static, Result<()>> {
+    Box::pin(check_share(context))
+}
+
+async fn check_share(context: RoleContext) -> Result<()> {
     let settings: Settings = context.settings()?;
     let evidence = BufWriter::new(File::create(context.folder.join(EVIDENCE_FILE))?);
     let progress = Progress {
@@ -214,7 +219,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::lost_drivers_writes)
         .on(Checker::served)
         .on(Checker::conclude);
-    let work = tokio::spawn(checker.work(tail, resumed_tail, record));
+    let work = AbortOnDropHandle::new(tokio::spawn(checker.work(tail, resumed_tail, record)));
     tokio::select! {
         never = context.listener.serve(router) => never,
         Err(error) = async { work.await? } => Err(error),

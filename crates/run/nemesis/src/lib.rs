@@ -4,7 +4,7 @@
 //! waits for the store to serve again. Each run of a script is an episode in the [journal](read_journal), from which
 //! the verdict learns whether the run tested what its plan asked for.
 //!
-//! Each module imports only from those after it in this list: `nemesis`, `batch`, `schedule_state`, `episode`, `deadlines`,
+//! Each module imports only from those after it in this list: `nemesis`, `batch`, `schedule_state`, `experiment`, `episode`, `deadlines`,
 //! `schedule`, `faults`, `executor`, `windows`, `wait_pace`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
 
 mod batch;
@@ -12,8 +12,10 @@ mod bursts;
 mod cluster;
 mod deadlines;
 mod executor;
+mod experiment;
 mod fault_budget;
 mod faults;
+mod idleness;
 mod journal;
 mod nemesis;
 mod peer_names;
@@ -57,6 +59,7 @@ mod observe {
 /// Keeps the nodes running between faults, and journals their crashes and the outages of their machines.
 mod supervise {
     pub mod desired;
+    pub mod evidence;
     pub mod failed_checks;
     pub mod failures;
     pub mod holds;
@@ -68,6 +71,7 @@ mod supervise {
 use std::sync::Arc;
 
 use coordination::{Key, RoleContext, RoleName};
+use futures::future::BoxFuture;
 use recorder::RecordedLog;
 use rpc::Router;
 
@@ -75,6 +79,7 @@ pub use cluster::Cluster;
 pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, outage_timeout, schedule_timeout};
 pub use executor::stop_timeout;
+pub use experiment::{Alteration, Experiment, Turns};
 pub use journal::{HARM, SURVIVORS_HEALED, read_journal, read_journal_from};
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
@@ -89,25 +94,32 @@ pub const LEADER_KEY: Key<RoleName> = Key::new("faults/nemesis");
 
 /// Runs the `nemesis` role.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
-    serve_on(context, Arc::new(sandbox::Launcher::inherited()?)).await
+    serve_on(context, Arc::new(sandbox::Launcher::inherited()?), Arc::default()).await
 }
 
 /// As [`serve`], with clients and commands that run where the `launcher` puts them.
-pub async fn serve_on(context: RoleContext, launcher: Arc<dyn adapters::Launcher>) -> anyhow::Result<()> {
-    let log = Arc::new(RecordedLog::open(&context, context.settings::<Settings>()?.policy));
-    let start_world = |context: &_, plan: &_| {
-        cluster::world::RealWorld::start(context, plan, launcher.clone(), log.clone())
-    };
-    tokio::select! {
-        biased;
-        ended = serve_in(&context, start_world, async |router| context.listener.serve(router).await) => ended,
-        error = log.broken() => Err(error),
-    }
+pub fn serve_on(
+    context: RoleContext,
+    launcher: Arc<dyn adapters::Launcher>,
+    experiment: Arc<Experiment>,
+) -> BoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(async move {
+        let log = Arc::new(RecordedLog::open(&context, context.settings::<Settings>()?.policy));
+        let start_world = |context: &_, plan: &_| {
+            cluster::world::RealWorld::start(context, plan, launcher.clone(), log.clone())
+        };
+        tokio::select! {
+            biased;
+            ended = serve_in(&context, experiment, start_world, async |router| context.listener.serve(router).await) => ended,
+            error = log.broken() => Err(error),
+        }
+    })
 }
 
 /// As [`serve`]. `start_world` is called once this nemesis leads, and `listen` answers the controller's calls.
 pub async fn serve_in<W: World + 'static>(
     context: &RoleContext,
+    experiment: Arc<Experiment>,
     start_world: impl FnOnce(&RoleContext, &plan::Plan) -> anyhow::Result<W>,
     listen: impl AsyncFnOnce(Router<Nemesis>),
 ) -> anyhow::Result<()> {
@@ -116,7 +128,8 @@ pub async fn serve_in<W: World + 'static>(
     let world = Arc::new(start_world(context, &settings.plan)?);
     let agents =
         Arc::new(cluster::agents::Agents::take_over(context, &journal, &settings.plan, world.clone()).await?);
-    let nemesis = Arc::new(Nemesis::new(settings.plan, agents.clone(), journal, world.log()).await?);
+    let nemesis = Nemesis::new(settings.plan, agents.clone(), journal, world.log()).await?;
+    let nemesis = Arc::new(nemesis.making(experiment));
     let agents = agents.clone();
     let log = world.log();
     let router = Router::new(nemesis.clone())

@@ -19,6 +19,7 @@ use crate::cluster::Cluster;
 use crate::deadlines::outage_timeout;
 use crate::episode::load_end::LoadEnd;
 use crate::executor::Executor;
+use crate::experiment::Experiment;
 use crate::fault_budget::FaultBudget;
 use crate::journal;
 use crate::requests::{Begin, CollectedExits, DriverReport, Examined, FailureSummary, Progress};
@@ -43,6 +44,7 @@ pub struct Nemesis {
     recovering: tokio::sync::Mutex<()>,
     /// Keeps an earlier sighting from being committed over a later one.
     committing_sighting: tokio::sync::Mutex<()>,
+    experiment: Arc<Experiment>,
     executor: Executor,
 }
 
@@ -66,7 +68,12 @@ impl Nemesis {
             finished: SetOnce::new(),
             recovering: Default::default(),
             committing_sighting: Default::default(),
+            experiment: Arc::default(),
         })
+    }
+
+    pub(crate) fn making(self, experiment: Arc<Experiment>) -> Nemesis {
+        Nemesis { experiment, ..self }
     }
 
     /// Answers [`Begin`].
@@ -95,9 +102,11 @@ impl Nemesis {
                 .filter(|_| !self.executor.harm.initialized())
                 .cloned(),
             has_given_up: self.executor.given_up.initialized() || self.executor.is_overdue_for_good(),
+            ends_experiment: self.experiment.is_over(self.executor.cluster.now().latest),
             failures: self.executor.failed_checks.added_to(self.executor.failures.summary()),
             is_load_paused: self.executor.windows.is_load_paused(),
             burst_until: self.executor.bursts.until(self.executor.cluster.now().latest),
+            idle_until: self.executor.idleness.until(),
             stopped_waiting: self.executor.windows.stopped_waiting(),
         }
     }
@@ -181,6 +190,9 @@ impl Nemesis {
     /// Answers [`DriverReport`].
     pub fn note_report(&self, report: DriverReport) -> Vec<results::obligations::Obligation> {
         let Executor { traffic, windows, cluster, plan, .. } = &self.executor;
+        if report.has_failure {
+            self.executor.evidence.note_failure();
+        }
         if let Some((nodes, shards)) = traffic.note_report(report, cluster.now().latest) {
             windows.append_now(ServiceEvent::Members { nodes, shards });
         }
@@ -226,6 +238,7 @@ impl Nemesis {
         };
         let work = async {
             let mut past = ScheduleState::new(&self.executor.plan);
+            past.experiment = self.experiment.clone();
             let inherited = std::mem::take(&mut *self.inherited.lock());
             self.take_over(&inherited, &mut past).await?;
             drop(inherited);
@@ -364,8 +377,9 @@ impl Nemesis {
         while self.can_inject_more(end(), past).await? {
             let time_left = past.time_for_faults(end().saturating_duration_since(Instant::now()));
             let shards = self.executor.leaders.last_known();
-            let Some(turn) = past.propose(&Situation::alone(time_left, &shards)) else { break };
-            let earliest = self.instant(start) + turn.script.start.unwrap_or_default();
+            let now = self.executor.cluster.now().latest;
+            let Some(turn) = past.propose_at(now, &Situation::alone(time_left, &shards)) else { break };
+            let earliest = self.instant(start) + turn.script.start.unwrap_or_default() + past.idle;
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
                 Some(true) if self.repeats_batch_within_incident(past).await? => {}
@@ -375,6 +389,7 @@ impl Nemesis {
                 Some(true) => {
                     // The last batch may yet be voided, so only those before it are packed.
                     let first = past.episodes();
+                    let _no_copies = self.executor.evidence.hold_off().await;
                     Box::pin(run_batch(&self.executor, past, turn, end())).await?;
                     if past.episodes() > first {
                         journal::pack_pages(

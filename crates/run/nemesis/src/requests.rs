@@ -81,6 +81,8 @@ pub struct DriverReport {
     pub is_partial: bool,
     /// The latest of the tester's incidents to end.
     pub last_incident: Option<Interval>,
+    /// Whether the run has had a violation or a store failure, and goes on.
+    pub has_failure: bool,
 }
 
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.
@@ -169,11 +171,16 @@ pub struct Progress {
     pub invalid_reason: Option<String>,
     /// Whether the nemesis has stopped waiting for the store to recover. More load would show nothing.
     pub has_given_up: bool,
+    /// Whether the run is an experiment whose load has gone on for long enough.
+    #[serde(default)]
+    pub ends_experiment: bool,
     pub failures: FailureSummary,
     /// Whether the store is overdue, so that the drivers are to pause the load and probe.
     pub is_load_paused: bool,
     /// When the latest burst of the load ends.
     pub burst_until: Option<Time>,
+    /// When the load is to resume, if a script has it [idle](plan::Occurrence::Idle).
+    pub idle_until: Option<Time>,
     /// When the nemesis stopped waiting for the store to be ready or to serve, if it has.
     pub stopped_waiting: Option<Time>,
 }

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Shard;
@@ -15,6 +16,7 @@ use crate::deadlines::{MAX_RETRIES, min_fault_free};
 use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::{Binding, PastRoles};
 use crate::executor::events::EventTally;
+use crate::experiment::Experiment;
 use crate::fault_budget::FaultBudget;
 use crate::schedule::early_jumps::shorten_early_jumps;
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
@@ -29,11 +31,14 @@ pub(crate) struct ScheduleState<'a> {
     /// The time between the batches so far, and when the last of them ended.
     fault_free: Duration,
     recovered: Option<Time>,
+    /// For how long the episodes so far have had the load idle.
+    pub idle: Duration,
     pub actions: FirstActions,
     pub events: EventTally,
     pub fault_budget: FaultBudget,
     /// Whether the store has not recovered from the last batch. No fault is injected until it has.
     pub stuck: bool,
+    pub experiment: Arc<Experiment>,
 }
 
 #[derive(Default)]
@@ -70,16 +75,19 @@ impl<'a> ScheduleState<'a> {
             recovery,
             fault_free,
             recovered,
+            idle: Duration::ZERO,
             actions,
             events,
             fault_budget,
             stuck,
+            experiment: Arc::default(),
         }
     }
 
     /// Forgets all that follows from the journal, so that it can be replayed.
     pub fn forget_episodes(&mut self) {
-        *self = ScheduleState { events: std::mem::take(&mut self.events), ..ScheduleState::new(self.plan) };
+        let (events, experiment) = (std::mem::take(&mut self.events), self.experiment.clone());
+        *self = ScheduleState { events, experiment, ..ScheduleState::new(self.plan) };
     }
 
     /// How many have begun, which is the next one's place in the journal.
@@ -95,6 +103,14 @@ impl<'a> ScheduleState<'a> {
     /// The least length of the load's last recovery window.
     pub fn last_window(&self) -> Duration {
         min_fault_free(self.plan).saturating_sub(self.fault_free).max(self.plan.faults.quiet.least)
+    }
+
+    /// As [`propose`](Self::propose), unless an experiment has taken over by `now`.
+    pub fn propose_at(&self, now: Time, situation: &Situation) -> Option<Turn> {
+        match self.experiment.turns_at(now) {
+            Some(turns) if !self.owes_a_retry() => turns.get(&self.turns.next()).cloned(),
+            _ => self.propose(situation),
+        }
     }
 
     pub fn propose(&self, situation: &Situation) -> Option<Turn> {
@@ -137,7 +153,8 @@ impl<'a> ScheduleState<'a> {
 
     /// The episode that `turn` makes, if it `began` then.
     pub fn bind(&self, turn: &Turn, shards: &[Shard], began: Time) -> (Episode, Binding) {
-        let binding = turn.bind(self.plan, shards, &self.roles, &self.fault_budget.damaged);
+        let mut binding = turn.bind(self.plan, shards, &self.roles, &self.fault_budget.damaged);
+        binding.left_out = self.experiment.take(self.episodes(), self.turns.next(), turn);
         let covers = turn.covers.iter().copied().chain(repeat(Covers::default()));
         let faults = binding.faults.iter().cloned().zip(covers);
         let episode = Episode {
@@ -170,6 +187,7 @@ impl<'a> ScheduleState<'a> {
     pub fn end(&mut self, episode: &Episode) {
         self.scheduler.observe(episode);
         self.roles.observe(episode);
+        self.idle += episode.idle_time();
         // An episode with an action runs alone.
         self.actions.observe(self.plan, self.turns.episodes - 1, episode);
         self.recovery = self.recovery.into_iter().chain(episode.recovery_time()).min();

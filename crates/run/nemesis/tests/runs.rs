@@ -600,6 +600,18 @@ async fn an_optional_script_of_the_plan_is_retried_before_its_fault_counts_as_no
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_attempt_is_listed_although_the_last_is_shorter_and_not_reached() {
+    let pause = script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#);
+    let mut run = Run::new(&format!("{pause}optional = true")).await;
+    run.report.outstanding.clear();
+    let mut journal = run.run_once().await;
+    assert_eq!(journal.not_reached()[0].earlier_attempts.len(), 3);
+    let first = &mut journal.journal.episodes[0].faults;
+    first.push(first[0].clone());
+    assert_eq!(journal.not_reached()[0].earlier_attempts.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fault_that_took_effect_and_met_no_request_keeps_its_evidence_and_is_in_the_schedule() {
     let kill = script("", r#"{ at = "0s", until = "50ms", fault.kill = "n1" }"#);
     let mut run = Run::new(&format!("{kill}optional = true")).await;

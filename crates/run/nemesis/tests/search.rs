@@ -104,6 +104,54 @@ fn whatever_is_drawn_obeys_the_rules_for_scripts_that_people_write() {
     }
 }
 
+fn simulated(seed: u64, nodes: u16, faults: &str) -> Plan {
+    plan(seed, nodes, faults).on_engine(plan::Engine::Simulated).unwrap()
+}
+
+fn stalls_threads(script: &Script) -> bool {
+    script.steps.iter().any(|step| step.fault.kind() == FaultKind::ThreadStall)
+}
+
+#[test]
+fn stalls_and_idle_stretches_are_drawn_in_scripts_that_can_be_saved() {
+    for (seed, nodes) in (0..5).flat_map(|seed| [1, 2, 3, 5].map(|nodes| (seed, nodes))) {
+        let idle = scripts(&simulated(seed, nodes, "kinds = 'all'\nidle = '5m'"), 20);
+        assert!(idle.iter().any(|script| script.idle_time() == Duration::from_secs(300)));
+        let mut plan = simulated(seed, nodes, "kinds = 'all'");
+        let usual = scripts(&plan, 100);
+        assert!(usual.iter().any(stalls_threads) && usual.iter().all(|script| script.idle_time().is_zero()));
+        plan.faults = Faults { scripts: [idle, usual].concat(), ..Faults::default() };
+        Plan::parse(&plan.to_toml().unwrap(), Path::new("drawn.toml"), &Overrides::default()).unwrap();
+    }
+    assert!(!scripts(&plan(1, 3, "kinds = 'all'"), 100).iter().any(stalls_threads));
+}
+
+#[test]
+fn threads_are_stalled_on_at_most_three_of_an_episodes_roles() {
+    let scripts = scripts(&simulated(1, 7, "kinds = 'all'"), 100);
+    let stalled = scripts.iter().flat_map(|script| &script.steps).filter_map(|step| match &step.fault {
+        plan::Fault::ThreadStall { nodes, .. } => Some(nodes.0.len()),
+        _ => None,
+    });
+    assert_eq!(stalled.max(), Some(3));
+}
+
+#[test]
+fn no_node_is_away_during_an_idle_stretch_if_the_plan_limits_absences() {
+    let has_a_node_away = |limit: &str| {
+        let scripts = scripts(&simulated(1, 3, &format!("kinds = 'all'\nidle = '5m'\n{limit}")), 30);
+        let is_before_the_stretch = |script: &Script| {
+            script
+                .steps
+                .iter()
+                .filter(|step| step.fault.kind() != FaultKind::ConnectionReset)
+                .any(|step| script.time_of(&step.at, Waits::Longest) < Some(script.idle_time()))
+        };
+        scripts.iter().any(is_before_the_stretch)
+    };
+    assert_eq!(["", "absence = '1m'", "hold = '1s..2s'"].map(has_a_node_away), [true, false, false]);
+}
+
 #[test]
 fn an_action_is_timed_by_each_kind_of_work_on_its_own_node_in_scripts_that_can_be_saved() {
     let mut works = BTreeSet::new();

@@ -13,8 +13,10 @@ mod origin;
 mod removal;
 mod schedule;
 mod search;
+mod study;
 mod suspects;
 
-pub use origin::{Origin, scripts_before};
+pub use origin::{Origin, scripts_before, time_of_failure};
 pub use schedule::Schedule;
-pub use search::{Best, Search, Trial, is_reproduced};
+pub use search::{Best, Search, Trial, has_enough_fresh_runs, is_reproduced};
+pub use study::{Branch, Study, Suspect};

@@ -75,6 +75,15 @@ impl Origin {
     }
 }
 
+/// When a run had shown a failure with one of these `signatures`. `None` if it has none.
+pub fn time_of_failure(facts: &Facts, result: &RunResult, signatures: &[String]) -> Option<Time> {
+    let witnesses = witnesses(result, signatures);
+    let first = failure_times(result, signatures, &witnesses).into_iter().map(|it| it.until.0).min()?;
+    // The witness of a lost message ends with its enqueue, long before a checker can know of the loss.
+    let confirmed = facts.first_violation.filter(|_| !witnesses.is_empty());
+    Some(Time(first.max(confirmed.unwrap_or_default().0)))
+}
+
 /// The key and the operations of each violation that has one of these `signatures`.
 fn witnesses<'a>(result: &'a RunResult, signatures: &[String]) -> Vec<(&'a str, Vec<Op>)> {
     let violations = result.run_verdict.all_violations();

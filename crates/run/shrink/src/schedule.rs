@@ -3,16 +3,24 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use plan::{FaultKind, Plan, Script, Step, Tuning};
+use history::Time;
+use plan::{Anchor, Fault, FaultKind, Names, Plan, Script, Step, Tuning};
+use results::journal::{Injection, Journal};
 
 /// A step's episode in the original run, and its place in that episode's script.
 pub(crate) type StepId = (usize, usize);
 
 /// A hold that is shorter than this is not worth a run to shorten it.
 const WORTH_SHORTENING: Duration = Duration::from_millis(200);
+/// How long the store takes writes before all of its nodes crash.
+const BEFORE_A_CRASH: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Schedule(Vec<Episode>);
+pub struct Schedule {
+    episodes: Vec<Episode>,
+    /// In place of the original plan's.
+    rate: Option<u32>,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 struct Episode {
@@ -31,7 +39,7 @@ impl Schedule {
             source: script.clone(),
             ids: (0..script.steps.len()).map(|step| (number, step)).collect(),
         };
-        Schedule(episodes.into_iter().map(episode).collect())
+        Schedule { episodes: episodes.into_iter().map(episode).collect(), rate: None }
     }
 
     /// The schedule of only these `steps` of the episodes.
@@ -48,17 +56,27 @@ impl Schedule {
         self.ids().count()
     }
 
-    /// Fewer steps are better, and then less time.
-    pub(crate) fn size(&self) -> (usize, Duration) {
-        (self.steps(), self.0.iter().map(|episode| episode.script.length()).sum())
+    /// Fewer steps are better, then the plan's own rate, then fewer waits for events, and then less time.
+    pub(crate) fn size(&self) -> (usize, Option<u32>, usize, Duration) {
+        let events = self.episodes.iter().map(|episode| episode.script.events.len()).sum();
+        (self.steps(), self.rate, events, self.length())
+    }
+
+    /// If no wait takes any time.
+    pub(crate) fn length(&self) -> Duration {
+        self.episodes.iter().map(|episode| episode.script.length()).sum()
+    }
+
+    pub(crate) fn at_rate(&self, rate: Option<u32>) -> Schedule {
+        Schedule { rate, ..self.clone() }
     }
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = StepId> {
-        self.0.iter().flat_map(|episode| episode.ids.iter().copied())
+        self.episodes.iter().flat_map(|episode| episode.ids.iter().copied())
     }
 
     pub(crate) fn without(&self, steps: &BTreeSet<StepId>) -> Schedule {
-        let mut episodes = self.0.clone();
+        let mut episodes = self.episodes.clone();
         for Episode { script, ids, .. } in &mut episodes {
             while let Some(index) = ids.iter().position(|id| steps.contains(id)) {
                 *script = script.without_step(index);
@@ -67,13 +85,65 @@ impl Schedule {
             tidy(script);
         }
         episodes.retain(|episode| !episode.ids.is_empty());
-        Schedule(episodes)
+        Schedule { episodes, rate: self.rate }
+    }
+
+    /// What a run of this schedule's `plan` had used of it when it had `shown` a failure. A step that had not affected the store
+    /// is gone, and a wait that always ran out is a plain delay. Either would also keep every pass from confirming a fix.
+    pub(crate) fn as_used(&self, plan: &Plan, journal: &Journal, shown: Time) -> Schedule {
+        let (mut used, mut unused) = (self.clone(), BTreeSet::new());
+        for (Episode { script, ids, .. }, as_run) in used.episodes.iter_mut().zip(&plan.faults.scripts) {
+            let runs = Vec::from_iter(journal.episodes.iter().filter(|episode| episode.script == *as_run));
+            let has_acted = |it: &Injection| {
+                it.begun.is_some_and(|at| at.0 <= shown.0) && (!it.not_reached || it.is_forgone)
+            };
+            let is_unused = |step: &usize| !runs.iter().any(|run| has_acted(&run.faults[*step]));
+            unused.extend((0..ids.len()).filter(is_unused).map(|step| ids[step]));
+
+            let waits = || runs.iter().flat_map(|run| &run.waits).filter(|wait| wait.ended.0 <= shown.0);
+            for missed in
+                waits().filter(|wait| waits().all(|other| other.event != wait.event || !other.occurred))
+            {
+                let Some(event) = script.events.get(&missed.event) else { continue };
+                let instead = event.from.plus(Duration::from_millis(missed.lasted.as_millis() as u64));
+                let after_it =
+                    script.cues_mut().filter(|cue| cue.after == Anchor::Event(missed.event.clone()));
+                after_it.for_each(|cue| *cue = instead.plus(cue.delay));
+            }
+            script.prune();
+        }
+        used.without(&unused)
+    }
+
+    /// For each kind of crash in this schedule that the `original` plan may draw for all nodes at once, that step alone.
+    /// Several steps often only serve to make the one node that has crashed lead, and no removal arrives at that.
+    pub(crate) fn crashes_of_all_nodes(&self, original: &Plan) -> Vec<Schedule> {
+        let all = || Names(vec![Names::ALL.to_owned()]);
+        let steps = || self.episodes.iter().flat_map(|episode| &episode.script.steps);
+        let crashes = [
+            (Fault::PowerLoss(all()), steps().any(|step| step.fault.cuts_power())),
+            (Fault::Kill(all()), steps().any(|step| step.fault.kind().kills())),
+        ];
+        let is_allowed = |kind| {
+            original.faults.leaves_to_the_search(kind) && original.max_victims(kind) >= original.store.nodes
+        };
+        let alone = |(number, (crash, _)): (usize, (Fault<Names>, bool))| {
+            let (name, steps) = (
+                crash.kind().name().to_owned(),
+                vec![Step::new(BEFORE_A_CRASH, BEFORE_A_CRASH + Step::SHORTEST, crash)],
+            );
+            Schedule::of([(usize::MAX - number, &Script { name, steps, ..Script::default() })])
+        };
+        let wanted = |(_, (crash, is_there)): &(usize, (Fault<Names>, bool))| {
+            *is_there && self.steps() > 1 && is_allowed(crash.kind())
+        };
+        crashes.into_iter().enumerate().filter(wanted).map(alone).collect()
     }
 
     /// The schedule with every delay halved, or `None` if all are short already.
     pub(crate) fn halved(&self) -> Option<Schedule> {
         let mut halved = self.clone();
-        for Episode { script, .. } in &mut halved.0 {
+        for Episode { script, .. } in &mut halved.episodes {
             script
                 .cues_mut()
                 .for_each(|cue| cue.delay = Duration::from_millis(cue.delay.as_millis() as u64 / 2));
@@ -83,7 +153,7 @@ impl Schedule {
                 }
             }
         }
-        self.0.iter().any(|episode| episode.script.length() >= WORTH_SHORTENING).then_some(halved)
+        self.episodes.iter().any(|episode| episode.script.length() >= WORTH_SHORTENING).then_some(halved)
     }
 
     /// `original` with only these faults, repeated for a load of `duration` or for as long as they take once.
@@ -99,9 +169,16 @@ impl Schedule {
             },
             ..script.clone()
         };
-        let mut plan = original.with_scripts(self.0.iter().map(script).collect());
+        let mut plan = original.with_scripts(self.episodes.iter().map(script).collect());
         plan.faults.tune.extend(power_limit.map(|limit| (FaultKind::PowerLoss, limit)));
         plan.faults.tune.extend(kill_limit.map(|limit| (FaultKind::Kill, limit)));
+        if let Some(rate) = self.rate {
+            plan.workload.rate = rate;
+            plan.workload
+                .shape
+                .iter_mut()
+                .for_each(|shape| shape.burst_rate = shape.burst_rate.filter(|&burst| burst > rate));
+        }
         let duration = duration.max(plan.faults.least_duration());
         plan.workload.duration = Duration::from_secs(duration.as_secs_f64().ceil() as u64);
         plan

@@ -8,13 +8,20 @@
 //! 4. The best schedule less some steps, or else with its delays halved. Runs under way count as passes for this
 //!    choice, so the jobs try different things.
 //! 5. A fresh run of the best plan. Those are counted apart, since the search favours whatever happened to fail.
+//!
+//! `simulated` adds what a run that replays exactly allows.
+
+mod simulated;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use plan::Plan;
 
+use self::simulated::{Seeds, Shortcut};
 use crate::{Origin, Schedule, removal};
+
+pub use self::simulated::has_enough_fresh_runs;
 
 const FRESH_RUNS: usize = 20;
 const FIRST_LOAD: Duration = Duration::from_secs(15);
@@ -36,7 +43,7 @@ pub struct Search {
     original: Plan,
     origin: Origin,
     /// The time budget of the whole search.
-    time: Duration,
+    pub time: Duration,
     /// How many runs the origin's schedules have had.
     replays: usize,
     candidates: Vec<Candidate>,
@@ -46,6 +53,7 @@ pub struct Search {
     improvements: Vec<usize>,
     /// The runs, in the order in which they were proposed.
     runs: Vec<Run>,
+    shortcuts: Vec<Shortcut>,
 }
 
 struct Candidate {
@@ -56,6 +64,7 @@ struct Candidate {
 struct Run {
     candidate: usize,
     is_fresh: bool,
+    seeds: Seeds,
     outcome: Outcome,
 }
 
@@ -71,7 +80,14 @@ enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trial(usize);
 
+impl Trial {
+    pub fn number(self) -> usize {
+        self.0
+    }
+}
+
 /// A plan that has failed, and how often.
+#[derive(Clone, Copy)]
 pub struct Best<'a> {
     pub plan: &'a Plan,
     pub steps: usize,
@@ -91,24 +107,27 @@ pub fn is_reproduced(reproduced: usize, fresh: bool) -> bool {
 
 impl Search {
     pub fn new(original: Plan, origin: Origin, time: Duration) -> Search {
-        let (replays, candidates, best, improvements, runs) = Default::default();
-        Search { original, origin, time, replays, candidates, best, improvements, runs }
+        let (replays, candidates, best, improvements, runs, shortcuts) = Default::default();
+        Search { original, origin, time, replays, candidates, best, improvements, runs, shortcuts }
     }
 
-    /// The next run for one of `jobs`, if any is of use and can finish in the time that is `left`. Its plan needs a seed.
+    /// The next run for one of `jobs`, if any is of use and can finish in the time that is `left`. A real plan needs a seed.
     pub fn propose(&mut self, left: Duration, jobs: usize) -> Option<(Trial, Plan)> {
         let may_search = self.best.is_none_or(|best| left > self.time_to_measure(best, jobs));
-        let smaller = may_search.then(|| self.to_confirm().or_else(|| self.next_candidate())).flatten();
-        let unmeasured = self.best.filter(|&best| self.fresh_runs(best).count() < FRESH_RUNS);
+        let smaller = may_search
+            .then(|| self.shortcut().or_else(|| self.to_confirm()).or_else(|| self.next_candidate()));
+        let smaller = smaller.flatten();
+        let unmeasured = self.best.filter(|&best| self.needs_fresh_runs(best));
         let candidate = smaller.or(unmeasured)?;
-        let plan = self.candidates[candidate].plan.clone();
+        let plan = &self.candidates[candidate].plan;
         // A search that has no result yet may as well use its last seconds.
         let has_result = self.best().is_some_and(|best| is_reproduced(best.reproduced, best.fresh));
-        if has_result && plan.workload.duration + RUN_OVERHEAD > left {
+        if has_result && plan.workload.duration + self.brief(RUN_OVERHEAD) > left {
             return None;
         }
-        self.runs.push(Run { candidate, is_fresh: smaller.is_none(), outcome: Outcome::UnderWay });
-        Some((Trial(self.runs.len() - 1), plan))
+        let (number, seeds) = (self.runs.len(), self.seeds_for(candidate));
+        self.runs.push(Run { candidate, is_fresh: smaller.is_none(), seeds, outcome: Outcome::UnderWay });
+        Some((Trial(number), self.plan_of(number)))
     }
 
     /// Records a finished run, and how far into its load the failure showed, if it did.
@@ -116,7 +135,7 @@ impl Search {
         let run = &mut self.runs[number];
         run.outcome = failed_after.map_or(Outcome::Passed, |after| Outcome::Failed { after });
         let candidate = run.candidate;
-        if self.is_smaller(candidate) && self.failures(candidate).count() >= self.failures_needed() {
+        if self.is_smaller(candidate) && self.failures(candidate).count() >= self.failures_needed(candidate) {
             self.best = Some(candidate);
             self.improvements.push(candidate);
         }
@@ -130,6 +149,14 @@ impl Search {
     /// Whether nothing that this run could show would matter any more.
     pub fn is_obsolete(&self, trial: Trial) -> bool {
         !self.is_of_the_best(trial) && !self.is_smaller(self.runs[trial.0].candidate)
+    }
+
+    pub fn steps_of(&self, Trial(number): Trial) -> usize {
+        self.candidates[self.runs[number].candidate].schedule.steps()
+    }
+
+    pub fn load_of(&self, Trial(number): Trial) -> Duration {
+        self.candidates[self.runs[number].candidate].plan.workload.duration
     }
 
     pub fn is_of_the_best(&self, Trial(number): Trial) -> bool {
@@ -184,12 +211,18 @@ impl Search {
             if is_valid {
                 return Some(candidate);
             }
-            self.runs.push(Run { candidate, is_fresh: false, outcome: Outcome::Passed });
+            self.runs.push(Run {
+                candidate,
+                is_fresh: false,
+                seeds: Seeds::default(),
+                outcome: Outcome::Passed,
+            });
         }
     }
 
     fn awaits_second_failure(&self, best: usize) -> bool {
         self.failures(best).count() == 1
+            && !self.is_far_from_minimal(best)
             && self.runs_of(best).count() < CONFIRMATION_RUNS
             && self.runs_of(best).all(|run| run.outcome != Outcome::UnderWay)
     }
@@ -199,8 +232,11 @@ impl Search {
         let Origin { schedules, shown_after } = &self.origin;
         let (round, index) = (self.replays / schedules.len(), self.replays % schedules.len());
         self.replays += 1;
-        let longest = shown_after.saturating_mul(2).clamp(FIRST_LOAD, LONGEST_LOAD);
-        (schedules[index].clone(), (FIRST_LOAD * (1 << round.min(8))).min(longest))
+        let (schedule, first) = (&schedules[index], self.first_load(&schedules[index]));
+        let load =
+            (first * (1 << round.min(8))).min(shown_after.saturating_mul(2).clamp(first, LONGEST_LOAD));
+        let rate = self.rate_to_catch_up(load.max(schedule.length())).filter(|_| round % 2 == 0);
+        (schedule.at_rate(rate), load)
     }
 
     /// The origin's first schedule, if it is one step, and a longer schedule failed before it had had its runs.
@@ -229,20 +265,28 @@ impl Search {
         });
         match removal::choose(schedule, passed) {
             Some(steps) => Some(schedule.without(&steps)),
+            None if self.is_short_enough(schedule) => None,
             None => schedule.halved().filter(|halved| self.runs_with(halved).next().is_none()),
         }
     }
 
     fn load_after(&self, best: usize) -> Duration {
-        let longest = (self.candidates[best].plan.workload.duration * 2).clamp(SHORTEST_LOAD, LONGEST_LOAD);
-        (self.time_to_fail(best) * LOAD_MARGIN).clamp(SHORTEST_LOAD, longest)
+        let shortest = self.brief(SHORTEST_LOAD);
+        let longest = (self.candidates[best].plan.workload.duration * 2).clamp(shortest, LONGEST_LOAD);
+        (self.time_to_fail(best) * LOAD_MARGIN).clamp(shortest, longest)
     }
 
     /// How long to set aside for the fresh runs of `best`.
     fn time_to_measure(&self, best: usize, jobs: usize) -> Duration {
-        let longest = self.candidates[best].plan.workload.duration + RUN_OVERHEAD;
-        let usual = self.time_to_fail(best).min(longest) + RUN_OVERHEAD;
-        (longest + usual * (FRESH_RUNS / jobs) as u32).min(self.time / MEASURING_SHARE).max(longest)
+        let longest = self.candidates[best].plan.workload.duration + self.brief(RUN_OVERHEAD);
+        let usual = self.time_to_fail(best).min(longest) + self.brief(RUN_OVERHEAD);
+        let needed = longest + usual * (self.fresh_runs_wanted() / jobs) as u32;
+        match self.original.engine.is_real() {
+            true => needed.min(self.time / MEASURING_SHARE).max(longest),
+            // A simulated plan fails every time whatever its rate, so that is worth measuring only once the plan is short.
+            false if self.is_far_from_minimal(best) => Duration::ZERO,
+            false => needed.min(self.time / MEASURING_SHARE),
+        }
     }
 
     /// The mean load time for each failure. The first runs to finish are the quickest to fail, so this allows
@@ -260,8 +304,14 @@ impl Search {
         (self.failures(candidate).count() + 1) as f64 / (finished + 2) as f64
     }
 
-    fn failures_needed(&self) -> usize {
-        if self.best.is_some_and(|best| self.chance(best) > 0.5) { 2 } else { 1 }
+    /// A simulated plan with fewer steps fails every time with its seed, however seldom it does with others.
+    fn failures_needed(&self, candidate: usize) -> usize {
+        let steps = |candidate: usize| self.candidates[candidate].schedule.steps();
+        let is_worth_keeping = |best: usize| {
+            let has_more_steps = self.original.engine.is_simulated() && steps(best) > steps(candidate);
+            self.chance(best) > 0.5 && !self.is_far_from_minimal(best) && !has_more_steps
+        };
+        if self.best.is_some_and(is_worth_keeping) { 2 } else { 1 }
     }
 
     fn is_smaller(&self, candidate: usize) -> bool {

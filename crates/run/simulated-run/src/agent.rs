@@ -9,7 +9,7 @@ use std::time::Duration;
 use agent::serving::*;
 use agent::{Description, DiskUse, NewNode, SurvivingState, Usage};
 use anyhow::{Result, anyhow, ensure};
-use coordination::{InProcessRun, Machine, RunId};
+use coordination::{InProcessRun, Machine, RunId, Turn};
 use history::NodeId;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -51,6 +51,7 @@ impl SimulatedAgent {
         run: &RunId,
         run_dir: &RunDir,
         build: &str,
+        experiment: Arc<nemesis::Experiment>,
     ) -> Result<Arc<SimulatedAgent>> {
         let listener = in_process.listen("agent")?;
         let (name, agent) = (MACHINE.parse()?, listener.address().clone());
@@ -58,7 +59,13 @@ impl SimulatedAgent {
         in_process.access().store.put(&Machine::ALL.key(MACHINE), &machine).await?;
         let agent = Arc::new(SimulatedAgent {
             machine,
-            roles: Arc::new(Roles::new(in_process, cluster.clone(), run.clone(), run_dir.clone())),
+            roles: Arc::new(Roles::new(
+                in_process,
+                cluster.clone(),
+                run.clone(),
+                run_dir.clone(),
+                experiment,
+            )),
             cluster,
             run_dir: run_dir.clone(),
             fences: Fences::default(),
@@ -105,6 +112,18 @@ impl SimulatedAgent {
         self.cluster.add_node(NodeSpec { id, configuration, disk, port, cores, log_bytes })
     }
 
+    /// Ends all but the controllers and the clocks, if a cluster was given up before its load.
+    async fn clear_false_start(&self) -> Result<()> {
+        if self.cluster.nodes().is_empty() {
+            return Ok(());
+        }
+        for role in self.roles.processes().into_iter().filter(|role| !role.kind.outlives_a_segment()) {
+            self.roles.stop(role.name).await;
+        }
+        self.cluster.remove_nodes()?;
+        agent::set_false_start_aside(self.run_dir.folder(), self.cluster.now().as_nanos())
+    }
+
     /// A problem of a simulation's machine never passes.
     fn check_health(&self) -> Vec<Report> {
         let (now, mut problems) = (self.cluster.now(), self.problems.lock());
@@ -127,7 +146,7 @@ impl SimulatedAgent {
 
     fn save_disk(&self, within: &str, node: NodeId, extent: Extent, limit: u64) -> Result<()> {
         save_archive(node, extent, limit, &self.run_dir.folder().join(within), |limit, out| match extent {
-            Extent::NewestFiles => self.cluster.snapshot(node, limit, out),
+            Extent::NewestFiles | Extent::NewestFilesInUse => self.cluster.snapshot(node, limit, out),
             Extent::WholeOrNothing => self.cluster.save_disk(node, limit, out),
         })
     }
@@ -137,6 +156,12 @@ impl SimulatedAgent {
             trace: trace_log::hash_of(&self.cluster),
             may_not_replay: self.cluster.may_not_replay(),
             failure: self.cluster.failure().map(|(_, failure)| failure.to_string()),
+            missing_files: self
+                .cluster
+                .with_simulation(|it| it.list_missing_files())
+                .into_iter()
+                .flatten()
+                .collect(),
             guests_cpu: simulator::cpu_of_descendants(),
             ..SimulationFacts::default()
         }
@@ -149,10 +174,11 @@ fn routes(routes: Routes) -> Routes {
         .on(|agent, DescribeFor(_)| async move { agent.describe() })
         .on(|agent, DescribeSimulation| async move { Ok(agent.describe_simulation()) })
         .on(|agent, MeasureDisk| async move { Ok(DiskUse { room: agent.free_bytes()?, ..DiskUse::default() }) })
-        .on(|agent, Admit(_)| async move {
-            ensure!(agent.cluster.nodes().is_empty(), "a simulated run can't be given a fresh cluster");
-            Ok(None)
+        .on(|agent, TakeTurn| async move {
+            ensure!(agent.check_health().is_empty(), "a simulation that has had a problem can't go on");
+            Ok(Turn::Granted(vec![agent.machine.clone()]))
         })
+        .on(|agent, Admit(_)| async move { agent.clear_false_start().await.map(|()| None) })
         // There is no other machine, and the simulator was started with the shipped files.
         .on(|_, Connect(_)| async { Ok(()) })
         .on(|_, Install(..)| async { Ok(()) })
@@ -174,6 +200,10 @@ fn routes(routes: Routes) -> Routes {
             agent.log_indexer.lock().sample(&agent.cluster.nodes(), now)
         })
         .on(|agent, SaveDisk(node, limit)| async move { agent.save_disk(results::SAVED_DISKS, node, Extent::NewestFiles, limit) })
+        // A replay can give a core file at any time, which has more than the stacks.
+        .on(|agent, KeepEvidence(node, limit, _)| async move {
+            agent.save_disk(results::SAVED_DISKS, node, Extent::NewestFilesInUse, limit)
+        })
         .on(|agent, SaveFinalDisk(node, limit)| async move {
             agent.save_disk(results::FINAL_DISKS, node, Extent::WholeOrNothing, limit)
         })

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
-use history::{Model, Op};
+use history::{Model, Op, OpId};
 use record::{Record, Timed};
 use serde::Serialize;
 use verdict::{RunDir, RunResult};
@@ -39,6 +39,18 @@ pub fn first_difference(
     Ok((!is_identical).then_some(difference))
 }
 
+/// For a replay that was stopped: its trace's last hash, and where its calls parted from the run's if they have.
+pub fn first_difference_so_far(
+    run: &RunDir,
+    replay: &RunDir,
+) -> Result<(Option<String>, Option<Difference>)> {
+    let hash = trace_log::lines(replay)?.last().and_then(|line| line.rsplit(' ').next().map(str::to_owned));
+    let differs =
+        trace_log::lines(run)?.zip(trace_log::lines(replay)?).any(|(first, second)| first != second);
+    let calls_before_s = first_other_step(run, replay)?;
+    Ok((hash, differs.then(|| Difference { calls_before_s, ..Difference::default() })))
+}
+
 /// If no step differs, the one after the last that both have.
 fn first_other_step(run: &RunDir, replay: &RunDir) -> Result<Option<f64>> {
     let steps = trace_log::lines(run)?.zip(trace_log::lines(replay)?);
@@ -70,6 +82,13 @@ fn first_other_operation(
     let header = records[usize::from(streams[0].len() < streams[1].len())].header(model);
     let object = |key: u64, op: &Op| history::jsonl::object(&header, &record::key_name(key), op);
     Ok(earliest.map(|pair| pair.map(|timed| timed.map(|timed| object(timed.key, &timed.op)))))
+}
+
+/// A simulated role's clock shows virtual time, so the operation's times need no conversion.
+pub fn find_operation(run_dir: &RunDir, id: OpId) -> Result<Option<Op>> {
+    let record = Record::open(&run_dir.record())?;
+    let mut all = record.streams().into_iter().flat_map(|stream| operations(&record, Some(stream)));
+    Ok(all.find(|timed| timed.op.id == id).map(|timed| timed.op))
 }
 
 fn operations(record: &Record, stream: Option<record::Stream>) -> impl Iterator<Item = Timed> {

@@ -3,7 +3,7 @@
 //! The first run reads the same copies as every replay. So a program that is rebuilt afterwards changes neither, and both
 //! see the same modes and the same plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use verdict::RunDir;
 use walkdir::WalkDir;
 
-use crate::FOLDER;
+use crate::{Experiment, FOLDER};
 
 const INPUTS: &str = "inputs.json";
 const FILES: &str = "files";
@@ -34,6 +34,12 @@ pub struct Inputs {
     pub on_failure: OnFailure,
     /// The virtual time at which the run was asked to end, if it was.
     pub cancelled_at: Option<Duration>,
+    /// Where the checker's searches reached their [limits in true time](history::time_limit). `None` until the run has ended.
+    #[serde(default)]
+    pub time_limits_reached: Option<BTreeSet<u64>>,
+    /// Set if the run is to part from the one that the other inputs give.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub experiment: Option<Experiment>,
 }
 
 /// The inputs in a run's folder, with its copies of the shipped files.
@@ -48,6 +54,18 @@ pub struct Pinned {
 }
 
 impl Inputs {
+    /// Those of a run that has yet to be made.
+    pub fn new(build: &str, plan: Plan, on_failure: OnFailure) -> Inputs {
+        Inputs {
+            build: build.into(),
+            plan,
+            on_failure,
+            cancelled_at: None,
+            time_limits_reached: None,
+            experiment: None,
+        }
+    }
+
     /// Saves these in a new run's folder, with a copy of each file that the plan ships.
     pub fn pin(self, run_dir: &RunDir) -> Result<Pinned> {
         let (shipped, folder) = (self.plan.store.shipped(), folder_of(run_dir)?);
@@ -56,6 +74,13 @@ impl Inputs {
         })?;
         let mut pinned = Pinned { version: VERSION, inputs: self, bundle: Bundle::default(), folder };
         pinned.bundle = Shipment::of(&pinned.files()?)?.bundle();
+        pinned.save().map(|()| pinned)
+    }
+
+    /// The same for a folder that has the files of this `bundle` already.
+    pub(crate) fn pin_beside(self, bundle: Bundle, run_dir: &RunDir) -> Result<Pinned> {
+        debug_assert!(Path::new(FOLDER).join(FILES) == Path::new(agent::hunting::SIMULATED_FILES));
+        let pinned = Pinned { version: VERSION, inputs: self, bundle, folder: folder_of(run_dir)? };
         pinned.save().map(|()| pinned)
     }
 }
@@ -105,6 +130,23 @@ impl Pinned {
         })?;
         let pinned = Pinned { version: VERSION, inputs, bundle: self.bundle.clone(), folder };
         pinned.save().map(|()| pinned)
+    }
+
+    /// Replaces the copies with links to those of an `other` run, to save space. Returns false if it shipped other files.
+    pub fn share_files_of(&self, other: &Pinned) -> Result<bool> {
+        if self.bundle.digests() != other.bundle.digests() {
+            return Ok(false);
+        }
+        let (own, theirs, link) =
+            (self.folder.join(FILES), other.folder.join(FILES), self.folder.join("link"));
+        for entry in WalkDir::new(&own) {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                fs::hard_link(theirs.join(entry.path().strip_prefix(&own)?), &link)?;
+                fs::rename(&link, entry.path())?;
+            }
+        }
+        Ok(true)
     }
 
     /// The copies, by the names that they have under `/files`.
@@ -173,7 +215,7 @@ mod tests {
         let store = "nodes = 3, port = 1, command = ['db'], ship = ['db', 'lib'], adapter.kind = 'refstore'";
         fs::write(&plan, format!("store = {{ {store} }}")).unwrap();
         let plan = Plan::load(&plan, &Default::default()).unwrap();
-        let inputs = Inputs { build: "b".into(), plan, on_failure: OnFailure::Continue, cancelled_at: None };
+        let inputs = Inputs::new("b", plan, OnFailure::Continue);
         inputs.pin(&run_dir).unwrap();
         (Pinned::load(&run_dir).unwrap(), run_dir)
     }

@@ -9,9 +9,12 @@
 //! command starts it as a [`SupervisorProcess`], and only watches.
 
 mod agent;
+mod assigned;
 mod cores;
 mod difference;
+mod experiment;
 mod inputs;
+mod inspection;
 mod probes;
 mod process;
 mod roles;
@@ -20,12 +23,14 @@ mod supervisor;
 mod system_files;
 mod trace_log;
 
-pub use difference::{Difference, first_difference};
+pub use difference::{Difference, find_operation, first_difference, first_difference_so_far};
+pub use experiment::{Experiment, turns_taken};
 pub use inputs::{Inputs, Pinned};
+pub use inspection::{ask_for_inspection, files_of_guests, path_on_host, take_findings};
 pub use probes::{FirstHits, Probes, ask_for_probes, take_first_hits};
-pub use process::{SUBCOMMAND, SupervisorProcess};
+pub use process::{HostingAgent, Parent, SUBCOMMAND, SupervisorProcess};
 pub use simulator::installed_programs;
-pub use supervisor::supervise;
+pub use supervisor::{SupervisorOptions, supervise};
 pub use system_files::changed_system_files;
 
 /// The part of a run's folder that a replay needs.

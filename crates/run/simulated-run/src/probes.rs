@@ -28,7 +28,7 @@ fn path(run_dir: &RunDir, name: &str) -> PathBuf {
 
 /// Call it once the run's inputs are pinned, and before its supervisor starts.
 pub fn ask_for_probes(run_dir: &RunDir, probes: &Probes) -> Result<()> {
-    Ok(Draft::replace(&path(run_dir, WANTED), &serde_json::to_vec(probes)?)?)
+    give(run_dir, WANTED, probes)
 }
 
 /// Call it once the supervisor has ended.
@@ -36,7 +36,11 @@ pub fn take_first_hits(run_dir: &RunDir) -> Result<FirstHits> {
     take(run_dir, HITS)?.context("the simulation ended early")
 }
 
-fn take<T: serde::de::DeserializeOwned>(run_dir: &RunDir, name: &str) -> Result<Option<T>> {
+pub(crate) fn give(run_dir: &RunDir, name: &str, value: &impl serde::Serialize) -> Result<()> {
+    Ok(Draft::replace(&path(run_dir, name), &serde_json::to_vec(value)?)?)
+}
+
+pub(crate) fn take<T: serde::de::DeserializeOwned>(run_dir: &RunDir, name: &str) -> Result<Option<T>> {
     let json = match fs::read(path(run_dir, name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         json => json?,
@@ -70,6 +74,6 @@ impl Attached {
                 |time: std::time::Duration| Time(origin.0 + time.min(cluster.now()).as_nanos() as i64);
             hits.insert(name, times.into_iter().map(|time| time.map(in_run)).collect());
         }
-        Ok(Draft::replace(&path(run_dir, HITS), &serde_json::to_vec(&hits)?)?)
+        give(run_dir, HITS, &hits)
     }
 }

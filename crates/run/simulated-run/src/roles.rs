@@ -22,11 +22,15 @@ use verdict::RunDir;
 use crate::agent::MACHINE;
 use crate::inputs::shipped_file;
 
+type Serve =
+    fn(RoleContext, Arc<SimulatedClients>, Arc<nemesis::Experiment>) -> BoxFuture<'static, Result<()>>;
+
 pub(crate) struct Roles {
     in_process: InProcessRun,
     cluster: Cluster,
     run: RunId,
     run_dir: RunDir,
+    experiment: Arc<nemesis::Experiment>,
     /// A role that was stopped before it started has no task.
     tasks: watch::Sender<BTreeMap<RoleName, Option<Task>>>,
     controllers: (mpsc::UnboundedSender<Launched>, Mutex<mpsc::UnboundedReceiver<Launched>>),
@@ -44,10 +48,16 @@ struct Task {
 }
 
 impl Roles {
-    pub fn new(in_process: InProcessRun, cluster: Cluster, run: RunId, run_dir: RunDir) -> Roles {
+    pub fn new(
+        in_process: InProcessRun,
+        cluster: Cluster,
+        run: RunId,
+        run_dir: RunDir,
+        experiment: Arc<nemesis::Experiment>,
+    ) -> Roles {
         let (launch, launches) = mpsc::unbounded_channel();
         let controllers = (launch, Mutex::new(launches));
-        Roles { in_process, cluster, run, run_dir, tasks: watch::Sender::default(), controllers }
+        Roles { in_process, cluster, run, run_dir, experiment, tasks: watch::Sender::default(), controllers }
     }
 
     /// Does nothing the second time.
@@ -81,17 +91,20 @@ impl Roles {
             drop(tasks.insert(name.clone(), Some(Task { process, exit_codes, stop: Arc::clone(&stop) })))
         });
         let launched = Launched { assignment, stop };
-        let serve: fn(RoleContext, Arc<SimulatedClients>) -> BoxFuture<'static, Result<()>> = match kind {
+        let experiment = self.experiment.clone();
+        let serve: Serve = match kind {
             RoleKind::Controller => return Ok(self.controllers.0.send(launched)?),
-            RoleKind::Checker => |context, _| live_check::serve(context).boxed(),
-            RoleKind::Clock => |context, _| clock_sync::serve(context).boxed(),
-            RoleKind::Recorder => |context, _| recorder::serve_in_simulation(context).boxed(),
-            RoleKind::Nemesis => |context, clients| nemesis::serve_on(context, clients).boxed(),
-            RoleKind::Driver => {
-                |context, clients| driver::serve_on(context, clients.clone(), clients).boxed()
+            RoleKind::Checker => |context, _, _| live_check::serve(context),
+            RoleKind::Clock => |context, _, _| clock_sync::serve(context).boxed(),
+            RoleKind::Recorder => |context, _, _| recorder::serve_in_simulation(context),
+            RoleKind::Nemesis => {
+                |context, clients, experiment| nemesis::serve_on(context, clients, experiment)
             }
+            RoleKind::Driver => |context, clients, _| driver::serve_on(context, clients.clone(), clients),
         };
-        tokio::spawn(async move { self.run_to_end(launched, move |context| serve(context, clients)).await });
+        tokio::spawn(async move {
+            self.run_to_end(launched, move |context| serve(context, clients, experiment)).await
+        });
         Ok(())
     }
 

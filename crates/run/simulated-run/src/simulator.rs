@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, unshare};
 use procfs::process::Process;
-use sim_cluster::Launcher;
+use sandbox::Host;
+use sim_cluster::{Launcher, Simulator};
 
 use crate::Pinned;
 
@@ -25,18 +26,24 @@ pub fn installed_programs() -> Result<BTreeMap<String, PathBuf>> {
     [sim_cluster::PROGRAM, adapters::remote::PROGRAM].into_iter().map(find).collect()
 }
 
+/// Starts the simulator of a run that has its files `pinned` in `run_folder`.
+pub(crate) fn start_for(pinned: &Pinned, run_folder: &Path) -> Result<Simulator> {
+    let host = Host { init: std::env::current_exe()?, hidden: vec![run_folder.to_owned()] };
+    start_confined(&host, pinned.files()?, pinned.inputs.plan.store.start_from.is_some())
+}
+
 /// Also takes the network from the calling thread, since the simulator gets that of the thread that starts it.
-pub(crate) fn confined(pinned: &Pinned, run_folder: &Path) -> Result<Launcher> {
+pub(crate) fn start_confined(
+    host: &Host,
+    mut shipped: BTreeMap<String, PathBuf>,
+    unpacks_disks: bool,
+) -> Result<Simulator> {
     unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
-    let mut shipped = pinned.files()?;
     shipped.extend(installed_programs()?);
-    if pinned.inputs.plan.store.start_from.is_some() {
-        shipped.insert(sim_cluster::UNPACKER.into(), std::env::current_exe()?);
-    }
-    let host = sandbox::Host { init: std::env::current_exe()?, hidden: vec![run_folder.to_owned()] };
+    shipped.extend(unpacks_disks.then(|| (sim_cluster::UNPACKER.into(), host.init.clone())));
     let program =
         sandbox::Program { command: vec![sim_cluster::PROGRAM.into()], shipped, ..Default::default() };
-    sandbox::confine(&host, &program).map(Launcher::of_command)
+    Ok(Simulator::start(Launcher::of_command(sandbox::confine(host, &program)?))?)
 }
 
 /// The CPU time of all that this process has started, alive or not.

@@ -26,12 +26,14 @@ pub(crate) fn save(cluster: &Cluster, run_dir: &RunDir) -> Result<()> {
 
 /// The paths of the files that both a run and its replay found, and that differ.
 pub fn changed_system_files(run: &RunDir, replay: &RunDir) -> Vec<String> {
-    let [before, now] = [run, replay].map(|run_dir| {
-        let list = history::read_in(run_dir.folder(), Path::new(FOLDER).join(FILE)).unwrap_or_default();
-        let by_path =
-            |line: &str| line.split_once(' ').map(|(hash, path)| (path.to_owned(), hash.to_owned()));
-        BTreeMap::from_iter(String::from_utf8_lossy(&list).lines().filter_map(by_path))
-    });
+    let [before, now] = [run, replay].map(listed);
     let is_changed = |(path, hash): &(String, String)| before.get(path).is_some_and(|before| before != hash);
     now.into_iter().filter(is_changed).map(|(path, _)| path).collect()
+}
+
+/// Each file's hash, by its path.
+pub(crate) fn listed(run_dir: &RunDir) -> BTreeMap<String, String> {
+    let list = history::read_in(run_dir.folder(), Path::new(FOLDER).join(FILE)).unwrap_or_default();
+    let by_path = |line: &str| line.split_once(' ').map(|(hash, path)| (path.to_owned(), hash.to_owned()));
+    BTreeMap::from_iter(String::from_utf8_lossy(&list).lines().filter_map(by_path))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use sim_supervisor::{Config, Counters, Failure, Launcher, Simulation, TraceRecord};
+use sim_supervisor::{Config, Counters, Failure, Launcher, Simulation, Simulator, TraceRecord};
 use tokio::time::Instant;
 
 use crate::pump::pump;
@@ -33,8 +33,13 @@ pub struct Cluster {
 impl Cluster {
     /// Call it on a paused runtime whose clock has only ever advanced by itself.
     pub fn start(launcher: Launcher, spec: ClusterSpec) -> Result<Cluster> {
+        Cluster::on(Simulator::start(launcher)?, spec)
+    }
+
+    /// As [`start`](Self::start), on a `simulator` that was started beforehand.
+    pub fn on(simulator: Simulator, spec: ClusterSpec) -> Result<Cluster> {
         let origin = Instant::now();
-        let world = World::new(Simulation::start(launcher, &spec.config)?, spec, origin)?;
+        let world = World::new(Simulation::on(simulator, &spec.config)?, spec, origin)?;
         let (wake_pump, world) = (world.wake_pump.clone(), Arc::new(Mutex::new(world)));
         tokio::spawn(pump(Arc::downgrade(&world), wake_pump, origin));
         Ok(Cluster { world, origin })

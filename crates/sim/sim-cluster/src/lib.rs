@@ -22,5 +22,5 @@ pub use node::{NodeSpec, UNPACKER};
 pub use nodes::supports;
 pub use sim_supervisor::{
     Config, Counters, DiskSpec, Exit, Failure, Launcher, MAX_DESCRIPTORS, Mount, PROGRAM, Simulation,
-    TraceRecord, first_difference, pin_to_current_core,
+    Simulator, TraceRecord, first_difference, pin_to_current_core,
 };

@@ -39,6 +39,23 @@ impl Cluster {
         })
     }
 
+    /// Kills and removes every node, so that each can be added again with the same disk's settings. Their logs go on.
+    pub fn remove_nodes(&self) -> Result<()> {
+        for id in self.nodes() {
+            let index = self.at_node(id, |node, simulation| {
+                for action in [Action::DisarmAll, Action::Kill] {
+                    drop(node.obey(simulation, action)?);
+                }
+                Ok(simulation.wipe(node.index).map(|()| node.index)?)
+            })?;
+            self.with(|world| {
+                world.nodes.remove(&id);
+                world.vacant.insert(id, index);
+            });
+        }
+        Ok(())
+    }
+
     pub fn nodes(&self) -> Vec<NodeId> {
         self.world.lock().nodes.keys().copied().collect()
     }
@@ -103,8 +120,7 @@ impl Cluster {
         }
     }
 
-    /// Writes a tar archive of a node's files, of at most about `limit` bytes. It lacks what a running store has only
-    /// stored to a mapping.
+    /// Writes a tar archive of a node's files, of at most about `limit` bytes.
     pub fn snapshot(&self, node: NodeId, limit: u64, to: impl Write) -> Result<()> {
         self.at_node(node, |node, simulation| node.disk.snapshot(simulation, limit, to))
     }

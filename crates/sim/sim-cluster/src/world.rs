@@ -20,6 +20,8 @@ pub struct World {
     pub simulation: Simulation,
     pub clients: Clients,
     pub nodes: BTreeMap<NodeId, Node>,
+    /// The wiped machine of each node that was removed. It has that node's address, so a new node of that id takes it.
+    pub vacant: BTreeMap<NodeId, NodeIndex>,
     pub seed: u64,
     pub logs: PathBuf,
     /// The instant that stands for virtual time 0.
@@ -46,6 +48,7 @@ impl World {
             simulation,
             clients: Clients::default(),
             nodes: BTreeMap::new(),
+            vacant: BTreeMap::new(),
             seed: spec.config.seed,
             logs: spec.logs,
             origin: origin.into_std(),

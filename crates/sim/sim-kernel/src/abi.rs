@@ -109,16 +109,28 @@ impl Buffers {
 impl Kernel {
     pub(crate) fn read_array<const N: usize>(&self, address: u64) -> Outcome<[u8; N]> {
         let mut bytes = [0; N];
-        ensure(self.host.read_memory(address, &mut bytes), EFAULT).map(|()| bytes)
+        self.read_into(address, &mut bytes).map(|()| bytes)
     }
 
     pub(crate) fn read_bytes(&self, address: u64, length: usize) -> Outcome<Vec<u8>> {
         let mut bytes = vec![0; length];
-        ensure(self.host.read_memory(address, &mut bytes), EFAULT).map(|()| bytes)
+        self.read_into(address, &mut bytes).map(|()| bytes)
+    }
+
+    fn read_into(&self, address: u64, bytes: &mut [u8]) -> Outcome<()> {
+        ensure(self.host.read_memory(address, bytes), EFAULT)?;
+        if !self.debugging.call_probes.is_empty() {
+            self.show_shadows(address, bytes);
+        }
+        Ok(())
     }
 
     pub(crate) fn write_bytes(&mut self, address: u64, bytes: &[u8]) -> Outcome<()> {
-        ensure(self.host.write_memory(address, bytes), EFAULT)
+        ensure(self.host.write_memory(address, bytes), EFAULT)?;
+        if !self.debugging.call_probes.is_empty() {
+            self.keep_shadows(address, bytes.len());
+        }
+        Ok(())
     }
 
     pub(crate) fn read_u32(&self, address: u64) -> Outcome<u32> {

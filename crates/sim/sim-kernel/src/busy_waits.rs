@@ -25,7 +25,7 @@ pub const TRAP_FLAG: u64 = 0x100;
 /// A search follows so many instructions for each tick so far, which adds about a quarter to a long computation at first.
 const STEPS_PER_TICK: u64 = 256;
 const MAX_STEPS: u64 = 1 << 16;
-const MAX_INSTRUCTION_BYTES: u64 = 15;
+pub const MAX_INSTRUCTION_BYTES: u64 = 15;
 /// A thread that is found in a cycle sleeps for 1 ms, and twice as long each further time, up to 2 to this power.
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -165,6 +165,8 @@ impl Kernel {
         self.tick();
         self.record("a busy wait", [0; 6], 0);
         self.counters.busy_waits += 1;
+        // Each finding is costly, and a stalled thread may be what this one waits for.
+        self.end_stalls(self.current.node);
         let thread = self.thread_mut();
         let (cycles, delay) = (thread.cycles, MILLISECOND << thread.cycles.min(MAX_DOUBLINGS));
         thread.cycles += 1;

@@ -52,6 +52,10 @@ impl Clocks {
         }
     }
 
+    pub fn has_true_rate(&self, now: Nanos) -> bool {
+        self.drift.is_over(now as i64)
+    }
+
     pub fn reading(&self, now: Nanos) -> ClockReading {
         let ahead =
             |clock, origin| (self.read(clock, now) as i64).wrapping_sub(origin).wrapping_sub(now as i64);

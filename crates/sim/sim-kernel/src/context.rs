@@ -1,5 +1,7 @@
 //! A thread's registers.
 
+use crate::QuickClock;
+
 // Indexes of `Context::registers`, which are the numbers that instructions encode.
 pub const RAX: usize = 0;
 pub const RCX: usize = 1;
@@ -34,12 +36,20 @@ pub struct Context {
     pub rip: u64,
     pub flags: u64,
     pub fs: u64,
+    pub quick_clock: QuickClock,
 }
 
 impl Context {
     pub(crate) fn new() -> Context {
         let vector = [0; VECTOR_STATE_BYTES];
-        let mut context = Context { vector, registers: [0; 16], rip: 0, flags: FIXED_FLAGS, fs: 0 };
+        let mut context = Context {
+            vector,
+            registers: [0; 16],
+            rip: 0,
+            flags: FIXED_FLAGS,
+            fs: 0,
+            quick_clock: QuickClock::default(),
+        };
         context.reset_vector_state();
         context
     }

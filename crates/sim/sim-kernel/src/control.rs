@@ -35,7 +35,7 @@ pub struct Outbox {
     pub until: Nanos,
     pub is_finished: bool,
     is_urgent: bool,
-    answer: Option<Answer>,
+    pub answer: Option<Answer>,
     pub events: Vec<Timed>,
     output_bytes: usize,
     work: u64,
@@ -45,7 +45,8 @@ pub struct Outbox {
 impl Kernel {
     pub(crate) fn is_report_due(&self) -> bool {
         let outbox = &self.outbox;
-        outbox.is_urgent || self.now >= outbox.until || outbox.work >= WORK_PER_REPORT
+        let is_for_debugger = self.debugging.is_paused || self.is_pause_due();
+        outbox.is_urgent || self.now >= outbox.until || outbox.work >= WORK_PER_REPORT || is_for_debugger
     }
 
     pub(crate) fn charge(&mut self, units: u64) {
@@ -62,19 +63,25 @@ impl Kernel {
     }
 
     pub fn report(&mut self) -> Report {
-        let idle_until = Duration::from_nanos(self.idle_until());
-        let outbox = &mut self.outbox;
-        (outbox.is_urgent, outbox.output_bytes, outbox.work) = (outbox.failure.is_some(), 0, 0);
-        Report {
+        let mut report = Report {
             now: Duration::from_nanos(self.now),
-            idle_until,
-            answer: outbox.answer.take(),
-            events: std::mem::take(&mut outbox.events),
+            idle_until: Duration::from_nanos(self.idle_until()),
+            pause: self.debugging.is_paused.then(|| self.take_observations()),
+            answer: self.outbox.answer.take(),
+            events: Vec::new(),
             trace: self.trace.hash,
-            calls: std::mem::take(&mut self.trace.records),
+            calls: Vec::new(),
             counters: self.counters,
-            failure: outbox.failure.clone(),
+            failure: None,
+        };
+        if report.pause.is_none() {
+            let outbox = &mut self.outbox;
+            (outbox.is_urgent, outbox.output_bytes, outbox.work) = (outbox.failure.is_some(), 0, 0);
+            report.events = std::mem::take(&mut outbox.events);
+            report.calls = std::mem::take(&mut self.trace.records);
+            report.failure = outbox.failure.clone();
         }
+        report
     }
 
     /// `at` is when the request is made. The supervisor may have skipped idle time since the last report.
@@ -83,8 +90,9 @@ impl Kernel {
         match request {
             Request::Command(command) => {
                 self.outbox.answer = Some(self.carry_out(command).unwrap_or_else(Answer::Refused));
-                self.outbox.is_urgent = true;
+                self.outbox.is_urgent |= !self.debugging.is_paused;
             }
+            Request::Resume => self.debugging.is_paused = false,
             Request::Run { inputs, until } => {
                 for (guest, bytes) in inputs {
                     if let Some(guest) = self.guests.get(&guest) {
@@ -115,6 +123,9 @@ impl Kernel {
             Role::Client => stream == Stream::Stdout,
             Role::Store => self.nodes[guest.node].is_log_watched,
         };
+        if guest.role == Role::Store {
+            self.observe_output(guest.node, stream, &bytes);
+        }
         self.outbox.output_bytes += bytes.len();
         self.emit(Event::Output { guest: id, stream, bytes });
         self.outbox.is_urgent =
@@ -175,6 +186,7 @@ impl Kernel {
             }
             Command::Kill(node) => return Ok(Answer::Count(self.kill_node(node))),
             Command::SetPaused(node, is_paused) => self.set_paused(node, is_paused),
+            Command::SetStalls(node, longest) => self.set_stalls(node, nanos(longest)),
             Command::Terminate(node, pid) => {
                 if self.live_processes(node).contains(&Pid(pid)) {
                     self.signal_process(Pid(pid), SignalInfo::sent(libc::SIGTERM, libc::SI_USER, Pid(0)));
@@ -209,7 +221,9 @@ impl Kernel {
             }
             Command::ListFiles(node) => return Ok(Answer::Files(self.list_files(node))),
             Command::ListProcesses(node) => return Ok(Answer::Processes(self.list_processes(node))),
+            Command::Debug(command) => return self.carry_out_for_debugger(command),
             Command::Wipe(node) => self.wipe(node),
+            Command::Reseed(seed) => self.reseed(seed),
             Command::SetRules(rules) => self.set_rules(rules),
             Command::ResetConnections { node, of_nodes, of_clients } => {
                 return Ok(Answer::Count(self.reset_connections(node, of_nodes, of_clients)));
@@ -248,6 +262,7 @@ impl Kernel {
                 return Ok(Answer::FileEvents(self.with_disk(node, |disk| disk.node.watch.take_trace(now))));
             }
             Command::HashHostFiles { except } => return Ok(Answer::Hashes(self.hash_host_files(&except))),
+            Command::ListMissingFiles => return Ok(Answer::Paths(self.host_files.missing.list())),
             Command::WatchLog(node, is_watched) => self.nodes[node].is_log_watched = is_watched,
             Command::Inspect(node) => return Ok(Answer::State(self.inspect(node))),
         }
@@ -282,7 +297,7 @@ impl Kernel {
     }
 }
 
-fn describe(action: &str, stop: Stop) -> String {
+pub fn describe(action: &str, stop: Stop) -> String {
     match stop {
         Stop::Errno(errno) => format!("cannot {action}: {}", std::io::Error::from_raw_os_error(errno)),
         Stop::Unsupported(what) => format!("cannot {action}: the simulator does not emulate {what}"),
@@ -294,10 +309,11 @@ fn node_of(command: &Command) -> Option<NodeIndex> {
     use Command::*;
     match *command {
         AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) | Survey(_) | HashHostFiles { .. } => None,
-        AddProbes { .. } | FirstHits(_) => None,
+        ListMissingFiles | AddProbes { .. } | FirstHits(_) | Debug(_) | Reseed(_) => None,
         Spawn(GuestSpec { node, .. })
         | Kill(node)
         | SetPaused(node, _)
+        | SetStalls(node, _)
         | PowerLoss { node, .. }
         | Wipe(node) => Some(node),
         ResetConnections { node, .. }

@@ -17,15 +17,19 @@ mod clock;
 mod context;
 mod control;
 mod cpu;
+mod debug;
 mod files;
 mod fs;
 mod host;
 mod memory;
+mod naps;
 mod net;
 mod node;
 mod process;
+mod quick_clock;
 mod random;
 mod schedule;
+mod stalls;
 mod table;
 mod timers;
 mod trace;
@@ -39,7 +43,8 @@ pub use crate::busy_waits::{TICK, TRAP_FLAG};
 pub use crate::context::Context;
 pub use crate::host::{GUEST_ADDRESSES, Host, HostEntry, SHARED_PAGES_SIZE, Source};
 pub use crate::memory::SpaceId;
-pub use crate::schedule::Step;
+pub use crate::quick_clock::QuickClock;
+pub use crate::schedule::{CALL_COST, Step};
 use crate::table::Table;
 pub use crate::traps::Trap;
 
@@ -70,6 +75,7 @@ pub struct Kernel {
     network: net::Network,
 
     outbox: control::Outbox,
+    debugging: debug::Debugging,
     trace: trace::Trace,
     work: WorkBudget,
     counters: Counters,
@@ -100,6 +106,7 @@ impl Kernel {
             probed_files: Vec::new(),
             network: Default::default(),
             outbox: Default::default(),
+            debugging: Default::default(),
             trace: Default::default(),
             work: WorkBudget::new(config.work_limit),
             counters: Counters::default(),

@@ -13,6 +13,7 @@ use crate::files::FileId;
 use crate::fs::{Locks, UnreadDamage, Volumes};
 use crate::net::Ports;
 use crate::process::Pid;
+use crate::stalls::NodeStalls;
 
 /// No real machine starts a store at an uptime of 0, so a store may rightly take 0 for long ago.
 const UPTIME_AT_BOOT: Range<Nanos> = 30 * SECOND..60 * SECOND;
@@ -34,6 +35,7 @@ pub struct Node {
     /// The live process that was the last to begin to listen on the store's port.
     pub server: Option<Pid>,
     pub unread_damage: UnreadDamage,
+    pub stalls: NodeStalls,
 }
 
 #[derive(Default)]
@@ -91,6 +93,7 @@ impl Kernel {
             boot_id: random.random(),
             server: None,
             unread_damage: UnreadDamage::default(),
+            stalls: NodeStalls::default(),
             spec,
         });
         self.write_back(index);

@@ -2,6 +2,9 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use sim_protocol::NodeIndex;
+
+use crate::Kernel;
 
 pub type Random = ChaCha8Rng;
 
@@ -27,6 +30,16 @@ impl Streams {
             guests: stream(2),
             nodes: stream(3),
             surveys: stream(4),
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn reseed(&mut self, seed: u64) {
+        self.random = Streams::new(seed);
+        for node in (0..self.nodes.len() as u16).map(NodeIndex) {
+            let seed = self.random.nodes.random();
+            self.with_disk(node, |disk| disk.reseed(seed));
         }
     }
 }

@@ -54,6 +54,8 @@ pub struct Scheduler {
     keeps_thread: bool,
     /// One call in so many lets another thread run. Each seed has its own, since some races need long undisturbed stretches.
     calls_per_switch: u32,
+    /// How many more calls do not, of those that are made while another thread could run.
+    calls_before_switch: u32,
     /// One call in so many sets a breakpoint at an atomic instruction again.
     pub calls_per_breakpoint: u32,
 }
@@ -67,6 +69,7 @@ impl Scheduler {
             turn_ends: None,
             keeps_thread: false,
             calls_per_switch,
+            calls_before_switch: 0,
             calls_per_breakpoint,
         }
     }
@@ -88,15 +91,22 @@ impl Kernel {
                 return if me == SpaceId::ROOT { Step::Exit } else { Step::Switch(SpaceId::ROOT) };
             }
             if self.is_report_due() {
-                return Step::Report;
+                return self.prepare_report(me).map_or(Step::Report, Step::Switch);
             }
             if let Some(timer) = self.timers.take_due(self.now) {
                 self.fire(timer);
             } else if !self.choose_thread() {
-                self.now = self.timers.next_time().unwrap_or(NEVER).min(self.outbox.until);
+                self.now = self
+                    .timers
+                    .next_time()
+                    .unwrap_or(NEVER)
+                    .min(self.outbox.until.min(self.debugging.pause_at));
             } else if self.current.space != me {
                 return Step::Switch(self.current.space);
-            } else if self.prepare_to_run() {
+            } else if self.prepare_to_run()
+                && (self.debugging.single_step.is_none() || self.prepare_single_step())
+            {
+                self.grant_quick_reads();
                 return Step::Run;
             }
         }
@@ -175,24 +185,37 @@ impl Kernel {
 
     /// Charges the current thread for a call or a trap, and perhaps lets another run after it.
     pub(crate) fn tick(&mut self) {
-        self.now += CALL_COST;
-        self.process_mut().cpu_time += CALL_COST;
-        self.charge(1);
-        if self.space().runnable.len() > 1
-            && self.random.schedule.random_ratio(1, self.scheduler.calls_per_switch)
-        {
-            self.scheduler.keeps_thread = false;
+        self.spend(1);
+    }
+
+    pub(crate) fn spend(&mut self, calls: u32) {
+        let time = Nanos::from(calls) * CALL_COST;
+        self.now += time;
+        self.process_mut().cpu_time += time;
+        self.charge(calls.into());
+        if self.space().runnable.len() > 1 {
+            let Scheduler { calls_before_switch, calls_per_switch, keeps_thread, .. } = &mut self.scheduler;
+            *calls_before_switch = calls_before_switch.checked_sub(calls).unwrap_or_else(|| {
+                *keeps_thread = false;
+                (0..).take_while(|_| !self.random.schedule.random_ratio(1, *calls_per_switch)).count() as u32
+            });
         }
     }
 
+    /// How many calls the current thread can make before the scheduler acts on one.
+    pub(crate) fn uneventful_calls(&self) -> u32 {
+        if self.space().runnable.len() > 1 { self.scheduler.calls_before_switch } else { u32::MAX }
+    }
+
     pub(crate) fn wake(&mut self, id: Pid) {
-        let Some(thread) = self.threads.get_mut(id) else { return };
+        let Some(thread) = self.threads.get_mut(id).filter(|it| it.stall.until <= self.now) else { return };
         self.timers.cancel(&mut thread.timer);
         let space = self.processes[thread.process].space;
         if !std::mem::replace(&mut thread.is_runnable, true) {
             self.spaces[space].runnable.push(id);
         }
         self.enqueue(space);
+        self.end_naps(space);
     }
 
     pub(crate) fn enqueue(&mut self, space: SpaceId) {
@@ -222,6 +245,7 @@ impl Kernel {
         if self.deliverable_signals() != 0 {
             return Err(Stop::Interrupted(restart));
         }
+        self.forget_stall();
         self.suspend(self.current.thread, due + TIMER_SLACK);
         Err(Stop::Blocked)
     }

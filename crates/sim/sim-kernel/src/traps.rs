@@ -34,6 +34,12 @@ pub enum Trap {
 
 impl Kernel {
     pub fn handle(&mut self, trap: Trap) {
+        if !self.debugging.call_probes.is_empty() && self.pass_call_probe(trap) {
+            return;
+        }
+        if self.debugging.single_step.is_some() && self.pass_single_step(trap) {
+            return;
+        }
         // The first two come at random, and a probe may be absent from a replay. So they must leave no mark.
         match trap {
             Trap::Tick => return self.on_tick(),
@@ -62,6 +68,7 @@ impl Kernel {
 
     pub(crate) fn settle_after_trap(&mut self) {
         self.busy_thread = Default::default();
+        self.account_for_quick_reads();
         // Processors differ in the other flags that a trap leaves.
         let context = self.context();
         context.flags = context.flags & USER_FLAGS | FIXED_FLAGS;
@@ -72,7 +79,7 @@ impl Kernel {
         let context = self.context();
         (context.registers[RCX], context.registers[R11]) = (context.rip, context.flags);
         self.tick();
-        self.pace_breakpoints();
+        self.pace_breakpoints(1);
         self.begin_call();
     }
 
@@ -82,6 +89,9 @@ impl Kernel {
             let site = rip.wrapping_sub(1);
             if let Some((instruction, length)) = self.replaced_instruction(site) {
                 return self.emulate(instruction, site + u64::from(length));
+            }
+            if self.end_time_slice(site) {
+                return self.record("the end of a time slice", [0; 6], 0);
             }
             if self.stall_at_atomic(site) {
                 return self.record("an atomic instruction", [0; 6], 0);

@@ -5,11 +5,13 @@
 
 mod code_ranges;
 mod program;
+mod relocation;
 mod sites;
 mod stack;
 mod stores;
 
 pub use program::{Program, Segment};
+pub use relocation::MovableAtomic;
 pub use sites::{AtomicSite, CallShape, CallSite, Replaced, ReplacedSite, Sites};
 pub use stack::InitialStack;
 pub use stores::stores;

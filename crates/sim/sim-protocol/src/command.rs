@@ -9,7 +9,8 @@ use node_model::canary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileEntry, GuestId, GuestSpec, HeldPackets, NodeIndex, NodeSpec, NodeState, ProcessEntry, Transit,
+    DebugCommand, FileEntry, GuestId, GuestSpec, HeldPackets, MemoryPiece, NodeIndex, NodeSpec, NodeState,
+    ProcessEntry, ProcessImage, Transit,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub enum Request {
     /// Appends each input to its guest's standard input, where an empty one closes that, and then runs. The report may
     /// come before `until`.
     Run { inputs: Vec<(GuestId, Vec<u8>)>, until: Duration },
+    /// Ends a [pause](crate::Report::pause), and goes on with the last run.
+    Resume,
     /// Ends every process, with no report.
     Finish,
 }
@@ -35,6 +38,8 @@ pub enum Command {
     Kill(NodeIndex),
     /// A paused node runs no thread. Its kernel still accepts connections and acknowledges data.
     SetPaused(NodeIndex, bool),
+    /// Stalls single threads of the node's store for up to so long each. 0 heals, and ends the stalls that have begun.
+    SetStalls(NodeIndex, Duration),
     /// Sends SIGTERM to a process of the node.
     Terminate(NodeIndex, u32),
     /// Kills and reboots the node, and loses what the seed picks of its unsynced changes. Its peers get no FIN or reset.
@@ -53,6 +58,9 @@ pub enum Command {
         damage: Damage,
         seed: u64,
     },
+    /// Makes another seed decide every later switch of threads, latency and random byte. What the first seed drew once for
+    /// the whole simulation, such as how often threads switch, stays.
+    Reseed(u64),
     /// Replaces all of the network's rules.
     SetRules(Vec<Rule>),
     /// Tries each pair of a sender and a receiver with so many datagrams, which disturb no other packet.
@@ -106,10 +114,13 @@ pub enum Command {
     HashHostFiles {
         except: String,
     },
+    /// The paths under `/proc`, `/sys` and `/dev` that guests have looked up, and that are not emulated.
+    ListMissingFiles,
     /// Whether the simulation stops at each write to the log of the node's store, so that a trigger on a line can act at once.
     WatchLog(NodeIndex, bool),
     Inspect(NodeIndex),
     ListProcesses(NodeIndex),
+    Debug(DebugCommand),
     /// From now on, notes when a guest first runs the instruction at each of these ascending offsets in a program, which is
     /// named as the simulator sees it. The trace stays as it would have been. The answer numbers the program.
     AddProbes {
@@ -144,9 +155,12 @@ pub enum Answer {
     Files(Vec<FileEntry>),
     Processes(Vec<ProcessEntry>),
     Bytes(Vec<u8>),
+    Image(ProcessImage),
+    Memory(MemoryPiece),
     DiskFaultMet(Option<FaultMet>),
     FileEvents(Vec<Traced>),
     /// By path.
     Hashes(Vec<(String, u64)>),
+    Paths(Vec<String>),
     State(NodeState),
 }

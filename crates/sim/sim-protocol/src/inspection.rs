@@ -25,6 +25,15 @@ pub struct NodeState {
     pub read_damage_at: Option<Duration>,
     /// Of the packets that the node sent, those that a rule dropped.
     pub packets_dropped: u64,
+    pub stalls: StallCount,
+}
+
+/// What [stalls](crate::Command::SetStalls) have begun since the fault was last injected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StallCount {
+    pub stalls: u64,
+    /// Unless the heal cut it short.
+    pub longest: Duration,
 }
 
 /// How a node's clocks stood when a guest read one of them.

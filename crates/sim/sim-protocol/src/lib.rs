@@ -10,6 +10,7 @@ mod command;
 mod config;
 mod framing;
 mod inspection;
+mod observation;
 mod report;
 mod work;
 
@@ -17,11 +18,16 @@ pub use command::{Answer, Command, Damage, Request};
 pub use config::{Config, DiskSpec, GuestSpec, Mount, NodeSpec, Role};
 pub use framing::{MAX_MESSAGE_BYTES, read_message, write_message};
 pub use inspection::{
-    ClockReading, FileEntry, FileKind, HeldPackets, NodeState, ProcessEntry, SURVEY_BYTES, Transit,
+    ClockReading, FileEntry, FileKind, HeldPackets, NodeState, ProcessEntry, SURVEY_BYTES, StallCount,
+    Transit,
+};
+pub use observation::{
+    Call, DebugCommand, Interest, Mapping, MemoryPiece, Observation, Observed, PacketHeader, PacketKind,
+    Passage, ProcessImage, SentPacket, ThreadImage,
 };
 pub use report::{Counters, Event, Exit, Failure, Report, Stream, Timed, TraceRecord};
 use serde::{Deserialize, Serialize};
-pub use work::{WORK_PER_REPORT, WorkBudget, WorkLimit};
+pub use work::{MAX_CALLS_PER_STEP, WORK_PER_REPORT, WorkBudget, WorkLimit};
 
 /// The most files that a process can have open.
 pub const MAX_DESCRIPTORS: u64 = 65536;

@@ -6,7 +6,7 @@ use fault_protocol::Evidence;
 use fault_protocol::events::Hit;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, GuestId, NodeIndex};
+use crate::{Answer, GuestId, NodeIndex, Observation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -21,6 +21,8 @@ pub struct Report {
     pub counters: Counters,
     /// If set, no guest runs again.
     pub failure: Option<Failure>,
+    /// If set, this is only a pause for a debugger, with these observations. It has no event, call or failure.
+    pub pause: Option<Vec<Observation>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

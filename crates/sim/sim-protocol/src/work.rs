@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// A simulator reports after this much work at the latest, so that the supervisor can tell a long run from a hang.
 pub const WORK_PER_REPORT: u64 = 50_000;
+/// The most calls that a thread makes between two points at which the simulation can stop.
+pub const MAX_CALLS_PER_STEP: u32 = 16;
 
 /// A token bucket. A call, a trap and a timer are one unit each, as are 1,024 bytes that a guest writes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::mem::offset_of;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use sim_kernel::{Context, TRAP_FLAG, Trap};
+use sim_kernel::{CALL_COST, Context, GUEST_ADDRESSES, TRAP_FLAG, Trap};
 
 /// The x87, SSE, AVX and AVX-512 state.
 const WANTED_COMPONENTS: u64 = 0xe7;
@@ -27,6 +27,9 @@ unsafe extern "C" {
     /// A rewritten call jumps here, with its return address in `rcx`.
     pub fn leave_guest_at_call();
     pub fn leave_guest();
+    /// A quick read of the clock stores to the guest's memory from here on, and goes to the second if that faults.
+    pub fn quick_read_stores();
+    pub fn decline_quick_read();
 }
 
 global_asm!(
@@ -46,7 +49,7 @@ global_asm!(
     "mov %\\register, offset(%rsp)",
     ".endm",
     //
-    ".globl enter_guest, leave_guest_at_call, leave_guest",
+    ".globl enter_guest, leave_guest_at_call, leave_guest, quick_read_stores, decline_quick_read",
     "enter_guest:",
     ".irp register, rbx,rbp,r12,r13,r14,r15",
     "push %\\register",
@@ -82,8 +85,44 @@ global_asm!(
     "mov {guest_stack}(%rip), %rsp",
     "iretq",
     //
+    // A call may change only `rax`, `rcx` and `r11`, so a quick read keeps the arithmetic flags in `r11`.
+    ".macro restore_flags",
+    "mov %r11d, %eax",
+    "add $0x7f, %al",
+    "sahf",
+    ".endm",
     "leave_guest_at_call:",
     "mov %rcx, {guest_rip}(%rip)",
+    "lea -{clock_gettime}(%rax), %rcx",
+    "jrcxz 2f",
+    "jmp leave_guest",
+    "2: lahf",
+    "seto %al",
+    "mov %eax, %r11d",
+    "cmp $1, %rdi",
+    "ja decline_quick_read",
+    "mov %rsi, %rax",
+    "shr ${address_bits}, %rax",
+    "jnz decline_quick_read",
+    "mov {context}(%rip), %rcx",
+    "mov {elapsed}(%rcx), %rax",
+    "cmp {limit}(%rcx), %rax",
+    "jae decline_quick_read",
+    "quick_read_stores:",
+    "add {nanos}(%rcx,%rdi,8), %rax",
+    "add ${read_cost}, %rax",
+    "mov %rax, 8(%rsi)",
+    "mov {seconds}(%rcx,%rdi,8), %rax",
+    "mov %rax, (%rsi)",
+    "addq ${read_cost}, {elapsed}(%rcx)",
+    "restore_flags",
+    "mov $0, %eax",
+    "mov %eax, %r11d",
+    "mov {guest_rip}(%rip), %rcx",
+    "jmp *%rcx",
+    "decline_quick_read:",
+    "restore_flags",
+    "mov ${clock_gettime}, %eax",
     "leave_guest:",
     "mov %rsp, {guest_stack}(%rip)",
     "mov {context}(%rip), %rsp",
@@ -113,6 +152,13 @@ global_asm!(
     flags = const offset_of!(Context, flags),
     fs = const offset_of!(Context, fs),
     vector = const offset_of!(Context, vector),
+    elapsed = const offset_of!(Context, quick_clock.elapsed),
+    limit = const offset_of!(Context, quick_clock.limit),
+    seconds = const offset_of!(Context, quick_clock.seconds),
+    nanos = const offset_of!(Context, quick_clock.nanos),
+    read_cost = const CALL_COST,
+    clock_gettime = const libc::SYS_clock_gettime,
+    address_bits = const GUEST_ADDRESSES.end.ilog2(),
     trap_flag = const TRAP_FLAG,
     components = sym COMPONENTS,
     default_mxcsr = sym DEFAULT_MXCSR,

@@ -114,6 +114,11 @@ extern "C" fn on_signal(signal: i32, info: &siginfo_t, context: &mut ucontext_t)
     } else if *rip as usize == copy_may_fault as *const () as usize {
         *rip = copy_ends as *const () as i64;
         return;
+    } else if (switch::quick_read_stores as *const () as i64..switch::decline_quick_read as *const () as i64)
+        .contains(rip)
+    {
+        *rip = switch::decline_quick_read as *const () as i64;
+        return;
     } else if !is_in_guest {
         abort(format_args!("the simulator got signal {signal} at {rip:#x}, for address {address:#x}"));
     }

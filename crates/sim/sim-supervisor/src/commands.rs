@@ -22,18 +22,20 @@ macro_rules! ask {
             .ask($command, |answer| if let Answer::$variant(value) = answer { Some(value) } else { None })
     };
 }
+pub(crate) use ask;
 
 impl Simulation {
-    fn order(&mut self, command: Command) -> Result<()> {
+    pub(crate) fn order(&mut self, command: Command) -> Result<()> {
         self.ask(command, |answer| matches!(answer, Answer::Done).then_some(()))
     }
 
     pub fn add_node(&mut self, spec: NodeSpec) -> Result<NodeIndex> {
-        let next = NodeIndex(self.nodes);
+        let (next, host) = (NodeIndex(self.nodes), (spec.name.clone(), spec.party));
         self.ask(Command::AddNode(spec), |answer| {
             matches!(answer, Answer::Node(node) if node == next).then_some(())
         })?;
         self.nodes += 1;
+        self.hosts.push(host);
         Ok(next)
     }
 
@@ -76,6 +78,10 @@ impl Simulation {
         ask!(self, Command::PowerLoss { node, seed }, Evidence)
     }
 
+    pub fn reseed(&mut self, seed: u64) -> Result<()> {
+        self.order(Command::Reseed(seed))
+    }
+
     pub fn set_outage(&mut self, node: NodeIndex, is_off: bool) -> Result<()> {
         self.order(Command::SetOutage(node, is_off))
     }
@@ -115,6 +121,10 @@ impl Simulation {
 
     pub fn set_clock_rate(&mut self, node: NodeIndex, percent: i32) -> Result<()> {
         self.order(Command::SetClockRate(node, percent))
+    }
+
+    pub fn set_stalls(&mut self, node: NodeIndex, longest: Duration) -> Result<()> {
+        self.order(Command::SetStalls(node, longest))
     }
 
     pub fn inject_disk_fault(&mut self, node: NodeIndex, fault: DiskFault) -> Result<()> {
@@ -186,6 +196,10 @@ impl Simulation {
 
     pub fn hash_host_files(&mut self, except: &str) -> Result<Vec<(String, u64)>> {
         ask!(self, Command::HashHostFiles { except: except.to_owned() }, Hashes)
+    }
+
+    pub fn list_missing_files(&mut self) -> Result<Vec<String>> {
+        ask!(self, Command::ListMissingFiles, Paths)
     }
 
     pub fn watch_log(&mut self, node: NodeIndex, is_watched: bool) -> Result<()> {

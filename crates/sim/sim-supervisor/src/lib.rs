@@ -7,15 +7,17 @@
 //! with this one. Each of its messages has a limit on its size and on its time, and is checked before it is used.
 
 mod commands;
+mod debugging;
 mod difference;
 mod simulation;
 mod simulator;
 
+pub use debugging::Debugger;
 pub use difference::{Difference, first_difference};
 pub use sim_protocol::{
     ClockReading, Config, Counters, Damage, DiskSpec, Event, Exit, Failure, FileEntry, FileKind, GuestId,
     GuestSpec, HeldPackets, MAX_DESCRIPTORS, Mount, NodeIndex, NodeSpec, NodeState, ProcessEntry, Role,
     SURVEY_BYTES, Stream, Timed, TraceRecord, Transit, WorkLimit,
 };
-pub use simulation::{Error, Simulation};
-pub use simulator::{Launcher, PROGRAM, pin_to_current_core};
+pub use simulation::{Error, MAX_OVERSHOOT, Simulation};
+pub use simulator::{Launcher, PROGRAM, Simulator, pin_to_current_core};

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
+use fault_protocol::Party;
 use sim_protocol::{
     Answer, Command, Config, Counters, Event, Failure, GuestId, Report, Request, Timed, TraceRecord,
     WORK_PER_REPORT, WorkBudget, WorkLimit,
 };
 
-use crate::Launcher;
 use crate::simulator::Simulator;
+use crate::{Debugger, Launcher};
 
-/// A run may end this far past its time, since a call is not split.
-const MAX_OVERSHOOT: Duration = Duration::from_micros(1);
+/// A run may end this far past its time, since a step is not split, and a call takes under 1 µs.
+pub const MAX_OVERSHOOT: Duration = Duration::from_micros(sim_protocol::MAX_CALLS_PER_STEP as u64);
 /// The most input in one request, which must fit in a message.
 const MAX_INPUT_BYTES: usize = 1 << 20;
 
@@ -42,13 +43,23 @@ pub struct Simulation {
     /// How many of each have been asked for, and so may be named in a report.
     pub(crate) nodes: u16,
     pub(crate) guests: u32,
+    pub(crate) hosts: Vec<(String, Party)>,
+    pub(crate) debugger: Option<Box<dyn Debugger>>,
+    pub(crate) pause_at: Option<Duration>,
+    /// Whether the debugger is attending to a pause, so that a request is one of its questions.
+    pub(crate) is_paused: bool,
 }
 
 impl Simulation {
     pub fn start(launcher: Launcher, config: &Config) -> Result<Simulation, Failure> {
+        Simulation::on(Simulator::start(launcher)?, config)
+    }
+
+    /// On a `simulator` that was started beforehand, as by a process that has since dropped its privileges.
+    pub fn on(simulator: Simulator, config: &Config) -> Result<Simulation, Failure> {
         let burst = config.work_limit.burst;
         let mut simulation = Simulation {
-            simulator: Simulator::start(launcher)?,
+            simulator,
             lists_calls: config.lists_calls,
             now: Duration::ZERO,
             trace: 0,
@@ -65,6 +76,10 @@ impl Simulation {
             }),
             nodes: 0,
             guests: 0,
+            hosts: Vec::new(),
+            debugger: None,
+            pause_at: None,
+            is_paused: false,
         };
         simulation.exchange(config, Duration::ZERO).map(|_| simulation)
     }
@@ -85,6 +100,11 @@ impl Simulation {
 
     pub fn counters(&self) -> Counters {
         self.counters
+    }
+
+    /// Each node's name, and what it is to the network's rules, in the order of their indexes.
+    pub fn hosts(&self) -> &[(String, Party)] {
+        &self.hosts
     }
 
     /// Why the simulation is over, if it is.
@@ -118,7 +138,8 @@ impl Simulation {
     pub fn run_until(&mut self, time: Duration) -> Result<Vec<Timed>, Failure> {
         while self.events.is_empty() && (self.now < time || !self.inputs.is_empty() || self.failure.is_some())
         {
-            if self.failure.is_none() && time <= self.idle_until() && self.inputs.is_empty() {
+            let is_idle = time <= self.idle_until() && self.inputs.is_empty();
+            if self.failure.is_none() && is_idle && self.pause_at.is_none_or(|pause| time < pause) {
                 self.now = time;
                 break;
             }
@@ -174,8 +195,17 @@ impl Simulation {
         until: Duration,
     ) -> Result<Option<Answer>, Failure> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        let report = self.simulator.exchange(message).inspect_err(|failure| self.stop(failure))?;
-        self.check(&report, until).map_err(|reason| self.distrust(reason))?;
+        let began = self.now;
+        let mut report = self.send(message, began, until)?;
+        while report.pause.is_some() {
+            (self.now, self.trace, self.counters) = (report.now, report.trace, report.counters);
+            if self.is_paused {
+                return Ok(report.answer);
+            }
+            self.serve_pause(report).map_err(|reason| self.distrust(reason))?;
+            self.failure.clone().map_or(Ok(()), Err)?;
+            report = self.send(&(self.now, Request::Resume), began, until)?;
+        }
         let work = if report.events.is_empty() { WORK_PER_REPORT } else { 1 };
         if report.now < until && report.failure.is_none() && !self.work.spend(work, report.now) {
             return Err(self.distrust("it went on past its limit of work"));
@@ -188,7 +218,18 @@ impl Simulation {
         self.failure.clone().map_or(Ok(report.answer), Err)
     }
 
-    fn check(&self, report: &Report, until: Duration) -> Result<(), &'static str> {
+    /// Events that were waiting at a pause are reported later, so they need only be no older than `began`.
+    fn send(
+        &mut self,
+        message: &impl serde::Serialize,
+        began: Duration,
+        until: Duration,
+    ) -> Result<Report, Failure> {
+        let report = self.simulator.exchange(message).inspect_err(|failure| self.stop(failure))?;
+        self.check(&report, began, until).map_err(|reason| self.distrust(reason)).map(|()| report)
+    }
+
+    fn check(&self, report: &Report, began: Duration, until: Duration) -> Result<(), &'static str> {
         let times = report.events.iter().map(|timed| timed.time);
         let is_known = |timed: &Timed| match timed.event {
             Event::Output { guest, .. }
@@ -200,11 +241,12 @@ impl Simulation {
                 node.0 < self.nodes
             }
         };
-        if ![self.now]
-            .into_iter()
-            .chain(times)
-            .chain([report.now, until.saturating_add(MAX_OVERSHOOT)])
-            .is_sorted()
+        if report.now < self.now
+            || ![began]
+                .into_iter()
+                .chain(times)
+                .chain([report.now, until.saturating_add(MAX_OVERSHOOT)])
+                .is_sorted()
         {
             Err("it reported a time outside the one that it was to run for")
         } else if !report.events.iter().all(is_known) {

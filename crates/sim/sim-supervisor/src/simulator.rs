@@ -54,7 +54,7 @@ pub struct Simulator {
     socket: BufReader<TimedSocket>,
     stderr: TimedSocket,
     timeout: Duration,
-    pub is_reaped: bool,
+    pub(crate) is_reaped: bool,
 }
 
 /// A socket whose deadline holds for a whole message, however slowly that trickles.
@@ -118,7 +118,7 @@ impl Simulator {
         })
     }
 
-    pub fn exchange(&mut self, message: &impl serde::Serialize) -> Result<Report, Failure> {
+    pub(crate) fn exchange(&mut self, message: &impl serde::Serialize) -> Result<Report, Failure> {
         self.socket.get_mut().deadline = Instant::now() + self.timeout;
         let report =
             write_message(self.socket.get_mut(), message).and_then(|()| read_message(&mut self.socket));
@@ -132,7 +132,7 @@ impl Simulator {
     }
 
     /// Whether the simulator closed its socket after this last message, which it does once its guests have gone.
-    pub fn finish(&mut self, message: &impl serde::Serialize) -> bool {
+    pub(crate) fn finish(&mut self, message: &impl serde::Serialize) -> bool {
         self.socket.get_mut().deadline = Instant::now() + self.timeout;
         write_message(self.socket.get_mut(), message).is_ok() && matches!(self.socket.read(&mut [0]), Ok(0))
     }
@@ -146,14 +146,13 @@ impl Simulator {
         self.kill().filter(|_| text.is_empty()).map_or(text, |status| status.to_string())
     }
 
-    /// Ends all of the simulator's processes.
-    pub fn kill(&mut self) -> Option<std::process::ExitStatus> {
+    /// Ends all of the simulator's processes. A caller that has dropped its privileges can't, and they end when it does.
+    pub(crate) fn kill(&mut self) -> Option<std::process::ExitStatus> {
         // The group's id stays taken until its leader is waited for.
         if !std::mem::replace(&mut self.is_reaped, true) {
             let _ = killpg(Pid::from_raw(self.child.id() as i32), Signal::SIGKILL);
-            let _ = self.child.kill();
         }
-        self.child.wait().ok()
+        self.child.kill().and_then(|()| self.child.wait()).ok()
     }
 }
 

@@ -1,8 +1,9 @@
 """The toy store, with flaws and quirks in one class of request or at one node: `front.py NODE PRIMARY MODEL MODE...`.
 
 A mode `refuses:CLASS` or `hangs:CLASS` holds from a node's restart on, and `slow:CLASS` from its start.
-`stalls:CLASS` holds its requests for the last 0.4 s of every 4, and `drops-some:CLASS` never answers a fifth.
-With `until:UNIX_TIME`, a node that starts later has no mode.
+`stalls:CLASS` holds its requests for the last 0.4 s of every 4, `drops-some:CLASS` never answers a fifth,
+and `refuses-some:CLASS` refuses a tenth.
+With `until:UNIX_TIME`, a node that starts later has no mode. `real:MODE` and `simulated:MODE` hold on one engine.
 `refuses-once:CLASS` holds from its first restart until its second, so that the end of the run looks healthy.
 """
 
@@ -71,6 +72,8 @@ async def answer(request: Json) -> Json:
         await asyncio.Future()
     if has("drops-some", request) and DRAWS.random() < 0.2:
         await asyncio.Future()
+    if has("refuses-some", request) and DRAWS.random() < 0.1:
+        return {"outcome": "failed", "error": "busy"}
     if has("takes-30-ms", request):
         await asyncio.sleep(0.03)
     if has("slow", request):
@@ -112,6 +115,16 @@ async def answer_and_log(request: Json) -> Json:
     return reply
 
 
+def engine() -> str:
+    """Computing takes no virtual time."""
+    began = time.monotonic()
+    sum(range(1_000_000))
+    return "simulated" if time.monotonic() < began + 0.001 else "real"
+
+
+if any(mode.startswith(("real:", "simulated:")) for mode in MODES):
+    prefix = f"{engine()}:"
+    MODES.update([mode.removeprefix(prefix) for mode in MODES])
 if any(mode.startswith("until:") and float(mode.removeprefix("until:")) < time.time() for mode in MODES):
     MODES.clear()
 store.answer = answer_and_log if "logs" in MODES and NODE == 1 else answer

@@ -106,7 +106,7 @@ class Registers(Machine):
         return {"key_revision": 7 if "constant-revision" in self.modes else revision}
 
     def read(self, versions: list[Any], _: Json) -> Json:
-        if self.sometimes("corrupts-late") and self.writes > 1000:
+        if self.sometimes("corrupts-late") and self.is_past(1000, seconds=6.5):
             return {"value": "garbage"}
         if self.sometimes("corrupts-cold-keys") and len(versions) < 6:
             return {"value": "garbage"}
@@ -333,6 +333,7 @@ class Watches(Machine):
         self.watches: dict[str, Json] = {}
         self.updated_at: dict[int, float] = {}
         self.unannounced: set[int] = set()
+        self.refused_reads: dict[int, tuple[int, float]] = {}
 
     def update(self, events: list[Json], args: Json) -> Json:
         if "refuses-deletes" in self.modes and args["deletes"]:
@@ -357,6 +358,13 @@ class Watches(Machine):
     def read(self, events: list[Json], args: Json) -> Json:
         if "no-reads" in self.modes:
             raise Refusal("failed")
+        if "refuses-five-reads" in self.modes:
+            # Only a client that insists is answered: one read at each node is too few.
+            count, last = self.refused_reads.pop(id(events), (0, 0.0))
+            count = count if self.now - last < 0.05 else 0
+            if count < 5:
+                self.refused_reads[id(events)] = (count + 1, self.now)
+                raise Refusal("failed")
         if "n3-forgets-idle-keys" in self.modes and self.request["at"] == 3:
             # A group that had been idle for 1.5 s at the restart has retired.
             before = [at for it in events if (at := self.updated_at[it["revision"]]) < self.restarted_at]
@@ -385,6 +393,7 @@ class Watches(Machine):
         last = watch["opened"] if is_stuck else self.revision
         is_first_driver = int(self.request["key"][1:]) < 10**9
         lag = 3 if "lags-long" in self.modes else 1 if "one-driver-lags" in self.modes and is_first_driver else 0
+        lag += 2 * ("lags-longer" in self.modes)
         while self.updated_at.get(last, 0) > self.now - lag:
             last -= 1
         due = [it for it in events if watch["next"] <= it["revision"] <= last and it["key"] in range(*args["keys"])]

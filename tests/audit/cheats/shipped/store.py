@@ -305,12 +305,16 @@ def plan_trouble() -> None:
         later(2, fill_disk)
     if "leaks-memory" in MODES and start == 1:
         later(3, lambda: checkpoints.add("x" * (300 << 20)))
+    if "exits-quietly" in MODES and start == 1:
+        later(3, os._exit, 0)
+
+
+def handle_sigterm() -> None:
+    """On every node, since a short run restarts only some."""
     if "crashes-on-sigterm" in MODES:
         signal.signal(signal.SIGTERM, lambda *_: os.kill(os.getpid(), signal.SIGSEGV))
     if "ignores-sigterm" in MODES:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    if "exits-quietly" in MODES and start == 1:
-        later(3, os._exit, 0)
     if "slow-sigterm" in MODES:
         signal.signal(signal.SIGTERM, lambda *_: asyncio.get_running_loop().call_later(1, os._exit, 0))
 
@@ -338,6 +342,7 @@ async def main() -> None:
     recover()
     if "admin-port" in MODES:
         await asyncio.start_server(administer, "0.0.0.0", PORT + 1)
+    handle_sigterm()
     if NODE == 3:
         plan_trouble()
     if "never-returns" in MODES and wal.is_restart or "needs-init" in MODES and not Path("/data/ready").exists():

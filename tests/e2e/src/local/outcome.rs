@@ -63,6 +63,19 @@ impl Outcome {
         assert!(reasons.iter().any(|reason| reason.verdict == verdict && says(reason)), "{reasons:#?}");
     }
 
+    /// Asserts a store failure with these `words` in a simulated run that has no faults. Its control is then the same run and
+    /// fails too, which is all that keeps the store from being blamed.
+    #[track_caller]
+    pub fn assert_fails_with_its_control(&self, words: &str) {
+        self.assert_because(
+            Verdict::Invalid,
+            &["does not pass a simulated run with no faults either", words],
+        );
+        let failures = &self.result.leads;
+        let failures = Vec::from_iter(failures.iter().filter_map(|lead| lead.store_failure.as_ref()));
+        assert!(failures.iter().any(|failure| failure.evidence.contains(words)), "{failures:#?}");
+    }
+
     #[track_caller]
     pub fn assert_no_violation(&self) {
         assert_eq!(self.result.run_verdict.violations(), []);

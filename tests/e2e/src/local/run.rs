@@ -59,6 +59,11 @@ impl Setup {
         self
     }
 
+    /// Use it for a run that must miss a limit: a real run blames no store for that while its host is short of CPU time.
+    pub fn simulated(self) -> Setup {
+        self.flags(&["--engine=simulated"])
+    }
+
     /// Keeps the record and the nodes' disks off the disk that other tests share. Call it first.
     pub fn in_memory(self) -> Setup {
         let scratch = Scratch::in_memory();

@@ -124,7 +124,10 @@ fn with_a_late_home_key(adapter: Option<&str>) -> e2e::Setup {
 
 #[test]
 fn as_root_a_key_that_new_clients_fail_at_too_is_a_store_failure() {
-    with_a_late_home_key(Some("honest")).finish().assert_because(StoreFailure, &["of k0 succeeded"]);
+    with_a_late_home_key(Some("honest"))
+        .simulated()
+        .finish()
+        .assert_because(StoreFailure, &["of k0 succeeded"]);
 }
 
 #[test]
@@ -157,6 +160,7 @@ fn as_root_an_adapter_that_crashes_or_hangs_after_a_restart_is_no_store_failure(
 fn as_root_a_store_that_is_not_ready_control() {
     let plan = format!("{REGISTERS}\n{KILL}");
     one_node("refuses-after-restart", Some("honest"), &plan)
+        .simulated()
         .finish()
         .assert_because(StoreFailure, &["not ready"]);
 }
@@ -218,8 +222,9 @@ fn as_root_a_pass_of_a_slow_store_gives_the_rate_that_was_tested_in_its_headline
 
 #[test]
 fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
-    let outcome =
-        one_node("unreadable", None, &format!("{}\n{KILL}", REGISTERS.replace("6s", "8s"))).finish();
+    let outcome = one_node("unreadable", None, &format!("{}\n{KILL}", REGISTERS.replace("6s", "8s")))
+        .simulated()
+        .finish();
     outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
 
@@ -234,7 +239,8 @@ fn as_root_a_store_that_is_slow_for_every_key_is_not_blamed_for_one() {
 
 #[test]
 fn as_root_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
-    one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).finish().assert_verdict(StoreFailure);
+    let outcome = one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).simulated().finish();
+    outcome.assert_fails_with_its_control("no read of k0 succeeded");
 }
 
 #[test]

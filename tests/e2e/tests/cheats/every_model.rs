@@ -36,11 +36,10 @@ macro_rules! table {
 
             #[test]
             fn as_root_a_shard_that_stays_read_only_is_a_store_failure() {
-                let plan = plan_of("read-only-shard", $name, $settings, $workload);
+                let plan = patient_plan("read-only-shard", $name, $settings, $workload);
                 // A real run blames no store while its host is short of CPU time, so only one model makes one.
-                let engine = if $name == "register" { "--engine=real" } else { "--engine=simulated" };
-                let setup = Setup::exactly(&plan.replace("[store]", "[store]\nready.heal = '10s'"));
-                setup.flags(&[engine]).finish().assert_verdict(StoreFailure);
+                let run = if $name == "register" { finish } else { simulate };
+                run(&plan).assert_verdict(StoreFailure);
             }
         })*
     };
@@ -115,18 +114,26 @@ fn as_root_a_released_token_is_used_before_the_next_grant() {
 }
 
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
-    let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
-    finish(&plan_of(modes, model, settings, workload).replace("[store]", limit))
+    finish(&plan_of(modes, model, settings, workload))
+}
+
+/// The store has 10 s to serve.
+fn patient_plan(modes: &str, model: &str, settings: &str, workload: &str) -> String {
+    plan_of(modes, model, settings, workload).replace("[store]", "[store]\nready.heal = '10s'")
 }
 
 /// The store has 4 s to serve, and the final reads wait for 5 s.
-fn run_impatiently(modes: &str, model: &str, settings: &str) -> Outcome {
+fn impatient_plan(modes: &str, model: &str, settings: &str) -> String {
     let plan = plan_of(modes, model, settings, "").replace("[store]", "[store]\nready.heal = '4s'");
-    finish(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '5s'"))
+    plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '5s'")
 }
 
 fn finish(plan: &str) -> Outcome {
     Setup::exactly(plan).finish()
+}
+
+fn simulate(plan: &str) -> Outcome {
+    Setup::exactly(plan).simulated().finish()
 }
 
 fn plan_of(modes: &str, model: &str, settings: &str, workload: &str) -> String {
@@ -142,14 +149,15 @@ fn plan_of(modes: &str, model: &str, settings: &str, workload: &str) -> String {
 
 #[test]
 fn as_root_a_shard_that_refuses_only_transactions_is_a_store_failure() {
-    let run = |modes| run(modes, "log", "topics = 6, transactions = true", "");
-    run("honest").assert_pass();
-    run("shard-without-transactions").assert_verdict(StoreFailure);
+    let settings = "topics = 6, transactions = true";
+    run("honest", "log", settings, "").assert_pass();
+    simulate(&patient_plan("shard-without-transactions", "log", settings, "")).assert_verdict(StoreFailure);
 }
 
 #[test]
 fn as_root_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
-    run("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "").assert_verdict(StoreFailure);
+    simulate(&patient_plan("shard-without-commits", "log", "topics = 6, consumer_groups = 1", ""))
+        .assert_verdict(StoreFailure);
 }
 
 /// The time for the final reads ends between the last consume and its commit.
@@ -164,13 +172,14 @@ fn as_root_a_commit_that_the_final_reads_had_no_time_for_does_not_count_as_made(
 
 #[test]
 fn as_root_a_shard_that_grants_no_lock_is_a_store_failure() {
-    run("busy-shard", "lock", "ttl = '1s', grants_per_lock = 4", "").assert_verdict(StoreFailure);
+    simulate(&patient_plan("busy-shard", "lock", "ttl = '1s', grants_per_lock = 4", ""))
+        .assert_verdict(StoreFailure);
 }
 
 /// Each driver's first 8 locks have retired by the restart.
 #[test]
 fn as_root_a_retired_lock_that_is_never_granted_again_is_a_store_failure() {
-    run_impatiently("busy-first-locks", "lock", "ttl = '1s', grants_per_lock = 2")
+    simulate(&impatient_plan("busy-first-locks", "lock", "ttl = '1s', grants_per_lock = 2"))
         .assert_because(StoreFailure, &["no grant of k"]);
 }
 
@@ -196,8 +205,12 @@ fn assert_not_blamed(modes: &str) {
 /// Some of those leases are of acquires whose outcome was unknown.
 #[test]
 fn as_root_a_restart_may_extend_every_lease_beyond_the_limit() {
-    run_impatiently("extends-leases-at-restart loses-replies", "lock", "ttl = '1s', grants_per_lock = 4")
-        .assert_pass();
+    finish(&impatient_plan(
+        "extends-leases-at-restart loses-replies",
+        "lock",
+        "ttl = '1s', grants_per_lock = 4",
+    ))
+    .assert_pass();
 }
 
 /// The store is correct, and the client has yet to time out when the store's limit ends.
@@ -213,58 +226,51 @@ fn as_root_a_lock_may_be_held_by_an_acquire_whose_answer_is_on_its_way() {
 #[test]
 fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() {
     let plan = plan_of("late-commits", "log", "topics = 2, consumer_groups = 1", "");
-    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
+    simulate(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
         .assert_because(StoreFailure, &["no write of k1 succeeded"]);
 }
 
 /// The requests that were sent during a pause get no answer for 12 s after it, and hold every worker. The limit is 6 s.
-fn run_with_lost_requests(mode: &str, model: &str, workload: &str) -> Outcome {
+fn plan_with_lost_requests(mode: &str, model: &str, workload: &str) -> String {
     let faults = "scripts = [{ name = 'pause', start = '3s', steps = [{ at = '0s', until = '2s', fault.pause = 'n1' }] }]";
     let modes = format!("followers-wait-long loses-paused-requests {mode}");
     let plan = plan("", &modes, model, &format!("{workload}\ntimeout = '30s'"), faults);
     let plan = plan.replace("[store]", "[store]\nready.heal = '6s'");
     let wait = if mode == "stays-hung" { "3s" } else { "30s" };
-    finish(&plan.replace("final_reads_timeout = '30s'", &format!("final_reads_timeout = '{wait}'")))
+    plan.replace("final_reads_timeout = '30s'", &format!("final_reads_timeout = '{wait}'"))
 }
 
 const REGISTERS: &str = "mix = { read = 50, write = 50 }\nvary = false";
 
 #[test]
 fn as_root_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_workers() {
-    run_with_lost_requests(
-        "first-driver-only",
-        "log",
-        "model = { name = 'log', topics = 2, consumer_groups = 1 }",
-    )
-    .assert_pass();
+    let workload = "model = { name = 'log', topics = 2, consumer_groups = 1 }";
+    finish(&plan_with_lost_requests("first-driver-only", "log", workload)).assert_pass();
 }
 
 #[test]
 fn as_root_a_store_is_not_blamed_while_lost_requests_hold_every_worker() {
-    run_with_lost_requests("honest", "register", REGISTERS).assert_pass();
+    finish(&plan_with_lost_requests("honest", "register", REGISTERS)).assert_pass();
 }
 
 #[test]
 fn as_root_a_store_that_still_hangs_once_the_lost_requests_have_ended_is_a_store_failure() {
-    run_with_lost_requests("stays-hung", "register", REGISTERS)
+    simulate(&plan_with_lost_requests("stays-hung", "register", REGISTERS))
         .assert_because(StoreFailure, &["did not recover"]);
 }
 
 #[test]
 fn as_root_a_retired_topic_that_refuses_commits_is_a_store_failure() {
-    run_impatiently(
-        "shard-without-commits",
-        "log",
-        "topics = 2, consumer_groups = 1, messages_per_key = 100",
-    )
-    .assert_because(StoreFailure, &["no commit of k1 succeeded"]);
+    let settings = "topics = 2, consumer_groups = 1, messages_per_key = 100";
+    simulate(&impatient_plan("shard-without-commits", "log", settings))
+        .assert_because(StoreFailure, &["no commit of k1 succeeded"]);
 }
 
 #[test]
 fn as_root_a_retired_topic_that_refuses_commits_in_transactions_is_a_store_failure() {
     let settings = "topics = 2, consumer_groups = 2, transactions = true, messages_per_key = 100";
     run("honest", "log", settings, "").assert_pass();
-    run_impatiently("shard-without-transactional-commits", "log", settings)
+    simulate(&impatient_plan("shard-without-transactional-commits", "log", settings))
         .assert_because(StoreFailure, &["no transactional commit of k1 succeeded"]);
 }
 
@@ -287,7 +293,7 @@ fn as_root_a_rebalance_may_outlast_the_limit() {
 #[test]
 fn as_root_a_shard_of_groups_that_can_be_read_only_after_the_limit_is_a_store_failure() {
     let plan = plan_of("late-reads", "lock", "ttl = '1s'", "");
-    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
+    simulate(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
         .assert_because(StoreFailure, &["no read of k", "although no fault was in force"]);
 }
 
@@ -299,14 +305,10 @@ fn as_root_a_retired_group_that_can_no_longer_be_read_is_a_store_failure() {
         ("log", "topics = 2, messages_per_key = 100"),
         ("watch", "updates_per_group = 32"),
     ];
-    std::thread::scope(|scope| {
-        for (model, settings) in models {
-            scope.spawn(move || {
-                run_impatiently("unreadable-group", model, settings)
-                    .assert_because(StoreFailure, &["of k1 succeeded"])
-            });
-        }
-    });
+    for (model, settings) in models {
+        simulate(&impatient_plan("unreadable-group", model, settings))
+            .assert_because(StoreFailure, &["of k1 succeeded"]);
+    }
 }
 
 #[test]

@@ -63,19 +63,19 @@ fn as_root_a_store_is_not_blamed_for_an_adapter_that_answers_every_call_too_late
 }
 
 /// The store serves at once after its restart, and the first yes to `prepare` comes 6 s later.
-fn with_a_late_yes(store: &str, adapter: &str) -> Outcome {
+fn with_a_late_yes(store: &str, adapter: &str) -> Setup {
     let plan = format!(
         "workload = {{ duration = '3s', rate = 50, workers = 8, timeout = '8s', mix = {{ read = 1, write = 1 }} }}
          {KILL}\n[store.objectives]\nrecovery = '3s'"
     );
-    finish_with_limit("30s", one_node(store, Some(adapter), &plan))
+    with_limit("30s", one_node(store, Some(adapter), &plan))
 }
 
-fn finish_with_limit(heal: &str, setup: Setup) -> Outcome {
+fn with_limit(heal: &str, setup: Setup) -> Setup {
     let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
     std::fs::write(setup.path("plan.toml"), plan.replace("heal = '4s'", &format!("heal = '{heal}'")))
         .unwrap();
-    setup.finish()
+    setup
 }
 
 /// The store holds each request for the first 5 s after its restart, and soon has every worker waiting.
@@ -85,7 +85,9 @@ fn as_root_a_store_that_holds_every_request_misses_the_limit_on_recovery() {
         "workload = {{ duration = '3s', rate = 200, workers = 8, timeout = '8s', mix = {{ read = 1, write = 1 }} }}
          {KILL}\n[store.objectives]\nrecovery = '1s'"
     );
-    finish_with_limit("30s", one_node("holds-requests", None, &plan))
+    with_limit("30s", one_node("holds-requests", None, &plan))
+        .simulated()
+        .finish()
         .assert_because(StoreFailure, &["to recover"]);
 }
 
@@ -96,17 +98,20 @@ fn as_root_an_adapters_slow_start_does_not_excuse_a_store_that_never_serves_agai
         "workload = {{ duration = '3s', rate = 100, workers = 8, timeout = '1s', mix = {{ read = 1, write = 1 }} }}\n{KILL}"
     );
     let setup = one_node("only-ready-after-restart", Some("starts-slowly"), &plan);
-    finish_with_limit("8s", setup).assert_because(StoreFailure, &["succeeded"]);
+    with_limit("8s", setup).simulated().finish().assert_because(StoreFailure, &["succeeded"]);
 }
 
 #[test]
 fn as_root_a_store_that_holds_the_adapters_prepare_misses_the_limit_on_recovery() {
-    with_a_late_yes("holds-ready", "very-patient").assert_because(StoreFailure, &["to recover"]);
+    with_a_late_yes("holds-ready", "very-patient")
+        .simulated()
+        .finish()
+        .assert_because(StoreFailure, &["to recover"]);
 }
 
 #[test]
 fn as_root_an_adapters_own_backoff_is_no_slow_recovery() {
-    with_a_late_yes("honest", "backs-off").assert_pass();
+    with_a_late_yes("honest", "backs-off").finish().assert_pass();
 }
 
 /// The 4,106 registers take 8 s, against a `ready.start` of 7 s and a `ready.heal` of 4 s.
@@ -139,5 +144,5 @@ fn as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall() {
 fn as_root_a_node_whose_writes_hang_after_its_restart_has_not_recovered() {
     let mut case = Case { seconds: 5, ..Case::toy("last-node-holds-writes").once(2, 0.5, "kill = 'n5'") };
     case.store += "\nready.heal = '5s'";
-    case.setup().finish().assert_because(StoreFailure, &["no write succeeded on n5"]);
+    case.setup().simulated().finish().assert_because(StoreFailure, &["no write succeeded on n5"]);
 }

@@ -17,7 +17,7 @@ pub fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &st
     );
     // These never finish their final reads, so the run lasts as long as it waits for them.
     let timeout = match modes {
-        "frozen-n3" | "n3-replays-only" | "read-only-shard" | "replicas-from-1" => "3s",
+        "busy-shard" | "frozen-n3" | "n3-replays-only" | "read-only-shard" | "replicas-from-1" => "3s",
         // Less than one topic's final polls take.
         "slow-polls" => "3s",
         // Its reason appears only once a topic's final polls have finished.
@@ -138,6 +138,14 @@ fn as_root_every_node_must_hold_the_keys_of_a_watch_that_was_never_compacted() {
 }
 
 #[test]
+fn as_root_a_refused_read_does_not_spare_a_watch_store_its_final_reads() {
+    let workload = "keys = 4\nmodel = { name = 'watch', updates_per_group = 32, compact = false }";
+    let run = |modes| Setup::exactly(&plan("", modes, "watch", workload, KILLS)).simulated().finish();
+    run("refuses-five-reads").assert_pass();
+    run("refuses-five-reads n3-forgets-idle-keys").assert_verdict(Violation);
+}
+
+#[test]
 fn as_root_the_reads_of_a_watchs_keys_may_lag_by_seconds() {
     run_by("", "reads-lag-long", "watch", "model = { name = 'watch', compact = false }", "").assert_pass();
 }
@@ -154,6 +162,16 @@ fn as_root_every_node_must_answer_an_ordinary_poll_of_a_log() {
 fn as_root_watches_may_lag_by_seconds() {
     let workload = "model = { name = 'watch', compact = false }";
     run_by("", "lags-long", "watch", workload, "").assert_pass();
+}
+
+/// Each group retires within the lag of 5 s, so only a watch that is owed can get an event.
+#[test]
+fn as_root_watches_may_lag_for_longer_than_a_group_lasts() {
+    let workload = "model = { name = 'watch', compact = false, updates_per_group = 8 }";
+    Setup::exactly(&plan("", "lags-long lags-longer", "watch", workload, ""))
+        .simulated()
+        .finish()
+        .assert_pass();
 }
 
 #[test]

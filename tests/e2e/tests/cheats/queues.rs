@@ -69,20 +69,22 @@ fn as_root_the_load_resumes_once_an_early_drain_has_outlasted_a_clock_jump() {
 
 #[test]
 fn as_root_a_queue_that_refuses_dequeues_is_a_store_failure() {
-    let outcome = run("unreadable", "keys = 4, distribution = 'uniform', duration = '8s'", KILL);
+    let outcome =
+        setup("unreadable", "keys = 4, distribution = 'uniform', duration = '8s'", KILL).simulated().finish();
     outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
 
 #[test]
 fn as_root_a_queue_that_only_the_drain_finds_unreadable_is_a_store_failure() {
-    let outcome = run("write-only", "keys = 2, duration = '2s', mix = { enqueue = 1 }", "");
-    outcome.assert_because(StoreFailure, &["no dequeue of k0 succeeded"]);
+    let outcome =
+        setup("write-only", "keys = 2, duration = '2s', mix = { enqueue = 1 }", "").simulated().finish();
+    outcome.assert_fails_with_its_control("no dequeue of k0 succeeded");
 }
 
 #[test]
 fn as_root_a_drivers_only_queue_that_returns_late_is_a_store_failure() {
-    let outcome =
-        run("returns-late", "keys = 2, duration = '12s'", &format!("tester.home_keys = 'all'\n{KILL}"));
+    let rest = format!("tester.home_keys = 'all'\n{KILL}");
+    let outcome = setup("returns-late", "keys = 2, duration = '12s'", &rest).simulated().finish();
     outcome.assert_because(StoreFailure, &["of k0 succeeded"]);
 }
 

@@ -87,10 +87,8 @@ fn as_root_a_refused_write_is_read() {
 
 #[test]
 fn as_root_shards_that_stay_read_only_are_a_store_failure() {
-    Case::toy("read-only-shards")
-        .workload("distribution = 'uniform'")
-        .drawing(&["kill"])
-        .expect(&[StoreFailure]);
+    let case = Case::toy("read-only-shards").workload("distribution = 'uniform'").drawing(&["kill"]);
+    case.setup().simulated().finish().assert_verdict(StoreFailure);
 }
 
 #[test]

@@ -184,8 +184,9 @@ if os.path.exists("/data/forgotten"):
     forgotten = open("/data/forgotten").read()
 peers = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 peers.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-peers.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, here)
-peers.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.1.1") + here)
+if "multicast" in MODE:
+    peers.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, here)
+    peers.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.1.1") + here)
 if "ipv6" in MODE:
     peers = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
 peers.bind(("", 7000))

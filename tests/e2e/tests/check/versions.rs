@@ -1,6 +1,6 @@
 //! A run's folder stays readable by later versions.
 //!
-//! Each `record-version-*` folder was written by one of the commits that `docs/stability.md` lists.
+//! Each `record-version-*` folder was written by one of the commits that `docs/stability.md` lists, or by a later one.
 
 use std::path::{Path, PathBuf};
 
@@ -60,6 +60,20 @@ fn a_pass_of_version_4_or_later_still_passes() {
     for name in ["4", "5", "5-faults", "6-log", "6-transaction", "7-log", "7-transaction"] {
         open(name, 0);
     }
+}
+
+/// Its store loses all its data at a restart, and its clocks ran four times as fast.
+#[test]
+fn a_run_with_faster_clocks_still_only_has_a_lead() {
+    let scratch = Scratch::in_memory();
+    let folder = copy_of("7-faster-clocks", &scratch);
+    assert!(faultline("report", &folder, &[]).status.success());
+    let (code, result) = check(&folder, &[]);
+    assert_eq!((code, &result["operations"]), (5, &read(&folder.join("result.json"))["operations"]));
+    assert_eq!(
+        (&result["leads"][0]["signature"], &result["violations"]),
+        (&json!("register/lost-write"), &json!([]))
+    );
 }
 
 #[test]

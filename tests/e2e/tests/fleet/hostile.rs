@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use walkdir::WalkDir;
 
-use crate::{Fleet, N1, admitted, populate, start_node, write};
+use crate::{Fleet, N1, admitted, eventually, hunts, populate, start_node, write};
 
 const SECRET: &str = "only-red-knows-this";
 const ROUNDS: usize = 60;
@@ -70,6 +70,74 @@ async fn as_root_no_forged_request_reaches_another_team_or_the_host() {
     assert!(!log.contains("panicked"), "{log}");
     outsider.set_nonblocking(true).unwrap();
     assert!(outsider.accept().is_err(), "the agent dialled an address that blue chose");
+}
+
+/// A run's holder is refused every request of a hunt, so here blue has a loan.
+#[tokio::test]
+async fn as_root_no_forged_simulation_reaches_another_team_or_the_host() {
+    let fleet = hunts::fleet_with(2, 1, &[("FAULTLINE_CORES", "4")]);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let old = leave_a_run_behind(&fleet, &red).await;
+    let mut user = hunts::spawn(
+        &fleet,
+        "team-blue",
+        "hunt plan.toml --engine=simulated --jobs=1 --for=100h --duration=10h",
+    );
+    let hunt = hunts::loan_of(&blue).await.hunt;
+    let lent =
+        async || hunts::ledger(&blue, &hunt).await["under_way"]["1"]["machine"].as_str().map(str::to_owned);
+    eventually("the hunt has a run", async || lent().await.is_some()).await;
+    let lent = lent().await.unwrap();
+    let machine = blue
+        .machines()
+        .await
+        .unwrap()
+        .into_iter()
+        .find(|it| lent.starts_with(&format!("{}/", it.name)))
+        .unwrap();
+    let (agent, client) = (Agent::new(&blue, &hunt, &machine), blue.dialer.client(machine.agent.clone()));
+    let call = async |name: &str, body: &Value| {
+        let body =
+            json!({ "run": hunt, "incarnation": machine.incarnation, "command": null, "request": body });
+        client
+            .call_json(name, body.to_string(), Duration::from_secs(60))
+            .await
+            .unwrap_or_else(|it| it.to_string())
+    };
+
+    let outsider = TcpListener::bind("127.0.0.1:0").unwrap();
+    let words = hostile_words(&fleet, [&old, &old], &outsider, &machine);
+    let mut forger = Forger { random: SmallRng::seed_from_u64(seed()), words };
+    let before = files_of_others(&fleet, &hunt);
+    let reds_file = json!({ "number": 7, "files": { "file": blake3::hash(SECRET.as_bytes()) } });
+    assert!(call("OpenSimulation", &reds_file).await.contains("can't install"));
+    let spec: Value = blue.run(&hunt).unwrap().value(&Key::new("hunt")).await.unwrap().unwrap();
+    let valid = [
+        ("OpenSimulation", json!({ "number": 7, "files": spec["variants"][0]["bundle"] })),
+        ("Supervise", json!({ "number": 7, "run": "a-run", "within": "simulation", "unpacks_disks": true })),
+        ("WatchSupervisor", json!({ "number": 7, "cancels": false })),
+    ];
+    // Each round has one forged request, after the valid ones that it needs. The last has none.
+    for forged in (0..valid.len()).cycle().take(valid.len() * ROUNDS).chain([valid.len()]) {
+        for number in [0, 2, 7, 65535, i64::MAX as u64, u64::MAX] {
+            agent.discard_cluster(number).await.unwrap();
+        }
+        for (index, (name, body)) in valid.iter().enumerate() {
+            let reply =
+                call(name, &if index == forged { forger.mutate(body.clone()) } else { body.clone() }).await;
+            assert!(!reply.contains(SECRET) && !reply.contains("PRIVATE KEY"), "{name}: {reply}");
+            assert!(index >= forged || reply == "null" || reply.contains("ending"), "{name}: {reply}");
+        }
+    }
+    // That supervisor finds no inputs in its folder.
+    let has_ended = async || agent.watch_supervisor(7, false).await.unwrap().ending.is_some();
+    eventually("the supervisor has ended", has_ended).await;
+
+    assert_eq!(files_of_others(&fleet, &hunt), before);
+    assert!(blue.machines().await.unwrap().contains(&machine), "the agent has restarted");
+    let log = fs::read_to_string(fleet.data(&machine.name).join("agent.log")).unwrap();
+    assert!(!log.contains("panicked"), "{log}");
+    user.kill().and_then(|()| user.wait()).unwrap();
 }
 
 #[tokio::test]
@@ -165,6 +233,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!(null),
         json!(1),
         json!([0, 1]),
+        json!([0, 1, true]),
         json!("logs"),
         json!(["m1"]),
         json!(["nodes"]),
@@ -172,6 +241,9 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!({ "needs": needs, "clusters": 2, "coordinator": "m1", "returned": ["m2"] }),
         json!({ "files": files, "sources": ["m1"], "credentials": blue.credentials, "elapsed": second, "replaces": true }),
         json!({ "number": 1, "deletes_run": true }),
+        json!({ "number": 1, "files": files }),
+        json!({ "number": 1, "run": "a-run", "within": "simulation/replay", "unpacks_disks": true }),
+        json!({ "number": 1, "cancels": true }),
         json!([0, [1]]),
         json!(["blue", "a-run"]),
         json!(["red", reds]),

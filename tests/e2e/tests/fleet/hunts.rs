@@ -13,14 +13,14 @@ use serde_json::{Value, json};
 use crate::runs::result;
 use crate::{Fleet, admitted, eventually, nothing_is_left_of};
 
-const CORRUPTS: &str = "--var=bug=wrong-key:1/40";
+pub const CORRUPTS: &str = "--var=bug=wrong-key:1/40";
 
 /// A fleet whose folder has `plan.toml`, with a load of 2 s.
-fn fleet(machines: usize, etcd_members: usize) -> Fleet {
+pub fn fleet(machines: usize, etcd_members: usize) -> Fleet {
     fleet_with(machines, etcd_members, &[])
 }
 
-fn fleet_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
+pub fn fleet_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
     let usual = [("FAULTLINE_CORES", "1"), ("AWS_SECRET_ACCESS_KEY", "the-key")];
     let fleet = Fleet::up_with(machines, etcd_members, &[&usual, variables].concat());
     let workload = "duration = '2s'\nmix = { read = 1, write = 1 }\ndistribution = 'uniform'\nvary = false";
@@ -29,16 +29,16 @@ fn fleet_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) 
     fleet
 }
 
-fn spawn(fleet: &Fleet, holder: &str, arguments: &str) -> Child {
+pub fn spawn(fleet: &Fleet, holder: &str, arguments: &str) -> Child {
     fleet.command(holder, &Vec::from_iter(arguments.split(' '))).stdout(Stdio::piped()).spawn().unwrap()
 }
 
-async fn loan_of(access: &Access) -> Loan {
+pub async fn loan_of(access: &Access) -> Loan {
     eventually("the hunt has a loan", async || !Survey::take(access).await.unwrap().loans.is_empty()).await;
     Survey::take(access).await.unwrap().loans.remove(0)
 }
 
-async fn ledger(access: &Access, hunt: &RunId) -> Value {
+pub async fn ledger(access: &Access, hunt: &RunId) -> Value {
     access.run(hunt).unwrap().value(&Key::new("ledger")).await.unwrap().unwrap_or_default()
 }
 
@@ -108,7 +108,8 @@ async fn as_root_a_hunt_passes_once_a_lost_hunters_machine_has_answered_and_then
 async fn as_root_hunts_share_what_runs_and_quotas_leave_and_cannot_reach_each_other() {
     let fleet = fleet(4, 1);
     let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
-    let start = |holder| spawn(&fleet, holder, "hunt plan.toml --for=1h --duration=10m --rate=50");
+    let start =
+        |holder| spawn(&fleet, holder, "hunt plan.toml --engine=real --for=1h --duration=10m --rate=50");
     let (reds_user, reds) = (start("team-red"), loan_of(&red).await.hunt);
     await_runs_under_way(&red, &reds, 4).await;
     let (blues_user, blues) = (start("team-blue"), loan_of(&blue).await.hunt);
@@ -241,7 +242,7 @@ async fn as_root_a_hunt_keeps_a_violation_that_it_cannot_archive() {
     }
 }
 
-fn descendants(process: Process) -> Vec<Process> {
+pub fn descendants(process: Process) -> Vec<Process> {
     process.children().into_iter().flat_map(descendants).chain([process]).collect()
 }
 

@@ -14,8 +14,10 @@ mod incarnations;
 mod local;
 mod memory;
 mod neighbours;
+mod nights;
 mod runs;
 mod service;
+mod simulations;
 mod sizes;
 mod start;
 mod teams;
@@ -156,7 +158,6 @@ fn n1(command: &[&str]) -> NewNode {
         disk: Disk::Directory,
         settable_clock: false,
         variable_clock_rate: false,
-        speed: None,
         port: None,
         limits: Default::default(),
         keeps_disk: false,

@@ -61,6 +61,9 @@ async fn a_deep_directory_is_removed_and_its_machine_serves_the_next_run() {
     let (_, next) = admitted(&fleet.access("team-red"), 1).await;
     assert_eq!(next.agents[0].machine(), reservation.agents[0].machine());
     assert!(!fleet.data("m1").join(format!("disks/blue/{run}")).exists());
+    // The agent removes them in the background. This test's own clean-up would overflow its stack on them.
+    let is_gone = || fs::read_dir(fleet.data("m1").join("disks/blue")).into_iter().flatten().count() == 0;
+    eventually("the store's directories are removed", async || is_gone()).await;
 }
 
 #[test]

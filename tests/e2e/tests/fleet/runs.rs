@@ -153,8 +153,9 @@ async fn machines_of_another_build_are_named_and_given_back() {
 async fn as_root_a_hunt_and_its_shrinking_share_the_fleet_and_leave_it_free() {
     let (fleet, out) = (Fleet::up(MACHINES, 1), tempfile::tempdir().unwrap());
     let flags =
-        ["--var=bug=wrong-key:1/20", "--var=faults=", "--rate=500", "--for=1s", "--jobs=2", "--shrink=15s"];
-    let mut command = fleet.command("team-red", &[&["hunt", PLAN, "--seed=1"][..], &flags].concat());
+        ["--var=bug=wrong-key:1/20", "--var=faults=", "--rate=500", "--for=1s", "--jobs=2", "--shrink=10m"];
+    let mut command =
+        fleet.command("team-red", &[&["hunt", PLAN, "--engine=real", "--seed=1"][..], &flags].concat());
     let hunt = result(command.arg("--out").arg(out.path()).stdout(Stdio::piped()).spawn().unwrap());
     assert_eq!(
         (&hunt["verdict"], &hunt["problems"]),
@@ -162,7 +163,7 @@ async fn as_root_a_hunt_and_its_shrinking_share_the_fleet_and_leave_it_free() {
         "{hunt:#}"
     );
     let shrunk = &hunt["findings"][0]["shrunk"];
-    assert!(shrunk["steps"] == 0 && shrunk["plan"].is_string(), "{hunt:#}");
+    assert!(shrunk["steps"] == 0 && shrunk["plan"].is_string() && shrunk["fresh"] == true, "{hunt:#}");
     let red = fleet.access("team-red").by_any_agent().await.unwrap();
     eventually("no run has a claim", async || Survey::take(&red).await.unwrap().claims.is_empty()).await;
 }

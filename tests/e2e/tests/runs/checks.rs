@@ -23,7 +23,7 @@ def ask(*words):
 term = ask('GROUPS')[3]
 before = ask('CASNIL', 'first-term', term)[-1]
 sys.exit('a new term' if before.startswith(':') and before != term else 0)"""]"#;
-    let outcome = Setup::new(plan).finish();
+    let outcome = Setup::new(plan).simulated().finish();
     outcome.assert_because(Verdict::StoreFailure, &["the check terms failed with exit code 1"]);
     assert_eq!(outcome.result.run_verdict.reasons().len(), 1, "{:#?}", outcome.result.run_verdict.reasons());
     assert_eq!(outcome.result.store_failures[0].log, ["terms: a new term"]);

@@ -40,9 +40,9 @@ fn as_root_a_new_controller_waits_for_the_drain_that_the_last_one_asked_for() {
     run.finish().assert_pass();
 }
 
-/// A driver is asked for 8,192 queues at once, and the audit queues are numbered after the plan's.
+/// The audit queues are numbered after the plan's.
 #[test]
-fn a_queue_beyond_the_first_page_is_drained() {
+fn thousands_of_queues_and_the_audit_queues_are_drained() {
     let plan = "workload = { model = 'fifo-queue', keys = 8200, workers = 200, rate = 200, duration = '2s' }
                 tester.drivers = 1";
     let outcome = Setup::new(plan).flags(&["--engine", "simulated"]).finish();

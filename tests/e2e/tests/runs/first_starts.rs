@@ -48,3 +48,31 @@ fn as_root_a_plan_that_fails_with_no_crash_too_blames_no_store() {
     outcome.assert_verdict(Verdict::Invalid);
     assert_eq!(outcome.result.store_failures, []);
 }
+
+/// The start has three file operations and no log line, which is fewer than nearly any seed draws.
+#[test]
+fn a_start_with_few_steps_is_crashed_all_the_same() {
+    let plan = r#"store.command = ["sh", "-c", """
+            if [ ! -e /config/made ]; then
+                mkdir /config/begun || { echo 'panic: half made'; exit 7; }
+                : > /data/a; : > /data/b; : > /data/c; : > /config/made; sleep 4
+            fi
+            exec faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data"""]
+        store.ready.start = "15s"
+        workload.duration = "2s"
+        faults.first_start = "kill""#;
+    for seed in 1..=3 {
+        let flags = ["--engine=simulated", "--rate=50", &format!("--seed={seed}")];
+        let outcome = Setup::new(plan).flags(&flags).finish();
+        outcome.assert_because(Verdict::StoreFailure, &["crash in its first start", "exit code 7"]);
+        assert!(outcome.result.load.ok > 0 && outcome.result.run_verdict.reasons().len() == 1);
+    }
+}
+
+#[test]
+fn a_start_that_can_never_be_crashed_earns_no_pass() {
+    let plan = r#"store.command = ["sleep", "3600"]
+        faults.first_start = "kill""#;
+    let outcome = Setup::new(plan).flags(&["--engine=simulated"]).finish();
+    outcome.assert_because(Verdict::Invalid, &["no node reached", "faults.first_start"]);
+}

@@ -53,14 +53,18 @@ fn deliveries_that_the_record_lost_are_not_messages_that_the_store_lost() {
     damage_to_a_finished_record("at-least-once-queue");
 }
 
+/// Simulated, since beside a gap a real host's shortage of CPU time is one more reason, and changes the headline.
 #[test]
 fn a_violation_before_a_gap_is_still_shown() {
-    let outcome = Setup::new("vars.bug = 'corrupt-value:1/5'").finish();
+    let outcome = Setup::new("vars.bug = 'corrupt-value:1/5'").simulated().finish();
     outcome.assert_verdict(Verdict::Violation);
     undoing(&first_stream(&outcome.folder()), DAMAGE[2].1, || {
         let again = check(&outcome.folder());
         let the_rest = if again.keys().unknown > 0 { ", and some keys unknown" } else { "" };
-        assert_eq!(again.headline(), format!("incomplete, and a violation before the gap{the_rest}"));
+        assert_eq!(
+            again.headline(),
+            format!("incomplete, and a violation before the gap{the_rest} (simulated)")
+        );
         assert_ne!(again.violations(), []);
         assert!(again.violations().iter().all(|violation| !violation.witness.is_empty()));
     });

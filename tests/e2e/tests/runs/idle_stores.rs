@@ -30,7 +30,7 @@ fn a_store_that_never_starts() {
 #[test]
 fn as_root_a_store_that_never_returns_from_a_kill() {
     let kill = "faults = { kinds = ['kill'], tune.kill.targets = ['all'] }";
-    let outcome = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION, kill].concat()).finish();
+    let outcome = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION, kill].concat()).simulated().finish();
     outcome.assert_because(Verdict::StoreFailure, &["did not recover"]);
 }
 

@@ -9,19 +9,19 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 use verdict::Verdict;
 
-const REFSTORE: &str =
+pub const REFSTORE: &str =
     "faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/db";
-const FAULTS: &str = "workload = { rate = 100, duration = '8s' }
+pub const FAULTS: &str = "workload = { rate = 100, duration = '8s' }
     faults.kinds = ['partition', 'kill', 'power-loss', 'crash-point']";
-const KILL_ALL: &str = "workload = { rate = 100, duration = '3s' }
+pub const KILL_ALL: &str = "workload = { rate = 100, duration = '3s' }
     faults.scripts = [{ name = 'it', start = '1s', steps = [{ at = '0s', until = '400ms', fault.kill = 'all' }] }]";
 
-fn simulated(changes: &str) -> Setup {
+pub fn simulated(changes: &str) -> Setup {
     Setup::new(changes).flags(&["--engine", "simulated"])
 }
 
 /// Each node runs this `script` before each start of its store.
-fn starting_with(script: &str, changes: &str) -> Setup {
+pub fn starting_with(script: &str, changes: &str) -> Setup {
     simulated(&format!("store.command = ['sh', '-c', '''{script}\nexec {REFSTORE}''']\n{changes}"))
 }
 
@@ -97,6 +97,43 @@ fn a_crash_that_needs_no_fault_rules_out_a_pass_and_is_not_blamed_on_the_store()
     outcome.assert_because(Verdict::Invalid, &["not attributed to the store", "n2 crashed with exit code 3"]);
     assert!(outcome.result.store_failures.is_empty() && outcome.result.leads.len() == 1);
     assert!(outcome.folder().join("simulation/control/result.json").exists());
+}
+
+/// Every start looks for another file in the same missing directory, and does without it.
+#[test]
+fn a_crash_is_not_blamed_on_a_store_that_looked_for_an_unemulated_file_only_after_a_fault() {
+    let after_a_kill = |command: &str| {
+        let script = format!(
+            "cat /proc/sys/fs/nr_open /proc/self/cgroup
+            if [ -e /data/ran ] && mkdir /data/crashed; then {command} || exit 3; fi; touch /data/ran"
+        );
+        starting_with(&script, KILL_ALL).finish()
+    };
+    let outcome = after_a_kill("cat /proc/sys/fs/file-max");
+    outcome.assert_because(Verdict::Invalid, &["look for /proc/sys/fs/file-max, which", "not attributed"]);
+    assert!(outcome.result.store_failures.is_empty() && outcome.result.leads.len() == 1);
+    assert_replays(&outcome);
+
+    let outcome = after_a_kill("cat /proc/self/cgroup /proc/99999/stat /data/none");
+    outcome.assert_because(Verdict::StoreFailure, &["crashed with exit code 3"]);
+    assert_replays(&outcome);
+}
+
+/// A limit of 1 ns stands for a machine that is too slow for the run's own.
+#[test]
+fn a_replay_reaches_the_checkers_time_limits_only_where_its_run_did() {
+    let with_limit = |limit: &str| {
+        starting_with("rm -rf /data/db", &format!("tester.key_timeout = '{limit}'\n{KILL_ALL}")).finish()
+    };
+    for (own, other, verdict) in [("31s", "1ns", Verdict::Violation), ("1ns", "31s", Verdict::Unknown)] {
+        let outcome = with_limit(own);
+        outcome.assert_verdict(verdict);
+        let file = outcome.folder().join("simulation/inputs.json");
+        let (inputs, field) = (fs::read_to_string(&file).unwrap(), |it| format!(r#""key_timeout":"{it}""#));
+        assert!(inputs.contains(&field(own)), "{inputs}");
+        fs::write(file, inputs.replace(&field(own), &field(other))).unwrap();
+        assert_replays(&outcome);
+    }
 }
 
 /// `ipcmk` makes a System V queue, 3 s after its node has restarted.
@@ -240,6 +277,7 @@ fn the_doctor_says_why_a_store_cannot_be_simulated() {
     for (setup, cause) in [
         (starting_with("[ -e /data/ran ] && ipcmk -Q; touch /data/ran", KILL_ALL), "called msgget"),
         (starting_with("cat /proc/diskstats || exit", KILL_ALL), "with no faults"),
+        (starting_with("cat /proc/diskstats || exit", KILL_ALL), "/proc/diskstats"),
         (Setup::new("store.objectives.latency = '100ms'"), "an objective for latency"),
     ] {
         let found = doctor(setup);

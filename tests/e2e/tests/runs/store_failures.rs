@@ -86,7 +86,7 @@ fn assert_loss_is_found(workload: &str) {
         workload = {{ duration = "3s", {workload} }}
         faults = {{ kinds = ["kill"], tune.kill.targets = ["all"] }}"#
     );
-    let outcome = Setup::new(&plan).finish();
+    let outcome = Setup::new(&plan).simulated().finish();
     outcome.assert_verdict(Verdict::Violation);
     let failures = &outcome.result.store_failures;
     let missed = failures.iter().find(|failure| failure.kind == StoreFailureKind::NoRecovery).unwrap();
@@ -106,7 +106,7 @@ fn as_root_a_run_ends_soon_after_a_node_fails_to_recover_and_still_reads_the_oth
         workload = {{ duration = "100s", keys = 100000, distribution = "uniform", mix = {{ write = 1 }} }}
         faults = {{ kinds = ["kill"], tune.kill.targets = ["all"] }}"#
     );
-    let outcome = Setup::new(&plan).finish();
+    let outcome = Setup::new(&plan).simulated().finish();
     outcome.assert_verdict(Verdict::Violation);
     assert!(outcome.result.store_failures.iter().any(|failure| failure.kind == StoreFailureKind::NoRecovery));
     assert!(outcome.result.load.seconds < 100.0, "{:?}", outcome.result.load);

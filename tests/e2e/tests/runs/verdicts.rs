@@ -5,9 +5,9 @@ use std::fs;
 
 use e2e::{Outcome, Setup, check, require_root};
 use plan::FaultKind;
-use verdict::{RunDir, Verdict};
+use verdict::Verdict;
 
-const FOUR_FAULTS: &str = r#"faults.kinds = ["partition", "kill", "pause", "clock-jump"]"#;
+pub const FOUR_FAULTS: &str = r#"faults.kinds = ["partition", "kill", "pause", "clock-jump"]"#;
 
 /// Deletes that race with each other, so that no order can simply be read off the values.
 const HARD_KEYS: &str =
@@ -110,27 +110,6 @@ fn as_root_power_loss_tells_a_store_that_syncs_from_one_that_does_not() {
         (Setup::new(plan).start(), Setup::new(plan).flags(&["--var=bug=ack-before-fsync"]).start());
     careful.finish().assert_pass();
     careless.finish().assert_verdict(Verdict::Violation);
-}
-
-#[test]
-fn the_saved_schedule_runs_the_same_faults_again() {
-    let first = Setup::new(FOUR_FAULTS).flags(&["--duration=8s"]).finish();
-    first.assert_pass();
-    let again = Setup::exactly(&fs::read_to_string(first.folder().join("schedule.toml")).unwrap()).finish();
-    again.assert_pass();
-    let faults = |outcome: &Outcome| -> Vec<_> {
-        outcome.result.faults.iter().map(|fault| (fault.kind, fault.nodes.clone())).collect()
-    };
-    // A fault that took effect and met no request does not count, but it is in the schedule, and must count in the replay.
-    let facts = RunDir::at(first.folder()).facts().unwrap();
-    let standing = facts.journal.episodes.iter().filter(|episode| episode.stands());
-    let saved = standing.flat_map(|episode| &episode.faults).filter(|it| it.took_effect() || it.is_forgone);
-    let mut expected = faults(&first);
-    for (index, forgone) in saved.enumerate().filter(|(_, fault)| fault.is_forgone) {
-        let nodes = results::journal::names(&forgone.affected());
-        expected.insert(index, (forgone.fault.kind(), nodes));
-    }
-    assert_eq!(expected, faults(&again));
 }
 
 #[test]

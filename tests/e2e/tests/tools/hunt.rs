@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use crate::user_dir::UserDir;
 
 /// Every read that is wrong at all returns another key's value.
-const CORRUPTS: &str = "--var bug=wrong-key:1/20";
-const SIGNATURE: &str = "register/corrupt-value";
+pub const CORRUPTS: &str = "--var bug=wrong-key:1/20";
+pub const SIGNATURE: &str = "register/corrupt-value";
 
-fn user_dir() -> UserDir {
+pub fn user_dir() -> UserDir {
     let workload = "duration = '2s'\nmix = { read = 1, write = 1 }";
     UserDir::with("p.toml", &SMALL_PLAN.replace("duration = \"5s\"", workload))
 }
@@ -25,8 +25,10 @@ fn user_dir() -> UserDir {
 #[test]
 fn a_hunt_lists_a_failure_once_however_many_runs_show_it() {
     let user_dir = user_dir();
-    let hunt =
-        user_dir.json(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 2 --seed 7 --out h"), 1);
+    let hunt = user_dir.json(
+        &format!("faultline hunt p.toml {CORRUPTS} --engine real --for 1s --jobs 2 --seed 7 --out h"),
+        1,
+    );
     assert_eq!((&hunt["verdict"], &hunt["runs"]), (&json!("violation"), &json!(2)));
     let [finding] = &hunt["findings"].as_array().unwrap()[..] else { panic!("{hunt:#}") };
     assert_eq!((&finding["signature"], &finding["runs"]), (&json!(SIGNATURE), &json!(2)));
@@ -41,7 +43,7 @@ fn a_hunt_of_a_correct_store_passes_and_reports_what_each_run_drew() {
     let user_dir = user_dir();
     user_dir.edit("p.toml", "[vars]", "[vars]\nkeys = { range = [5, 1000000] }");
     user_dir.edit("p.toml", "keys = 20", "keys = '{{ 5 + keys % 10 }}'");
-    let hunt = user_dir.json("faultline hunt p.toml --for 1s --jobs 2 --out h", 0);
+    let hunt = user_dir.json("faultline hunt p.toml --engine real --for 1s --jobs 2 --out h", 0);
     assert_eq!((&hunt["verdicts"], &hunt["findings"]), (&json!({"pass": 2}), &json!([])));
     let drawn = |run: &str| {
         let result: Value = serde_json::from_str(&user_dir.text(&format!("h/{run}/result.json"))).unwrap();
@@ -71,7 +73,10 @@ fn a_simulated_hunt_keeps_a_run_that_replays_and_is_no_baseline_for_a_real_one()
 fn each_run_saves_the_load_that_it_drew_and_a_given_rate_is_kept() {
     let user_dir = user_dir();
     let loads = |flags: &str, out: &str| {
-        user_dir.json(&format!("faultline hunt p.toml --for 1s --jobs 3 --keep-all {flags} --out {out}"), 0);
+        user_dir.json(
+            &format!("faultline hunt p.toml --engine real --for 1s --jobs 3 --keep-all {flags} --out {out}"),
+            0,
+        );
         [1, 2, 3].map(|run| {
             let plan: toml::Table =
                 user_dir.text(&format!("{out}/000{run}-seed-{run}/plan.toml")).parse().unwrap();
@@ -228,7 +233,7 @@ fn a_run_whose_store_hangs_at_its_start_outlasts_the_hunt_and_counts() {
     let hang = "'{% if seed == 1 %}sh{% endif %}', '{% if seed == 1 %}-c{% endif %}', \
                 '{% if seed == 1 %}sleep 600{% endif %}',";
     user_dir.edit("p.toml", "command = [", &format!("ready.start = '15s'\ncommand = [{hang}"));
-    let hunt = user_dir.json("faultline hunt p.toml --for 1s --jobs 2 --out h", 5);
+    let hunt = user_dir.json("faultline hunt p.toml --engine real --for 1s --jobs 2 --out h", 5);
     assert_eq!(hunt["runs"], 2);
     assert!(user_dir.text("h/0001-seed-1/result.json").contains(r#""verdict": "invalid""#));
 }
@@ -319,20 +324,6 @@ fn a_fix_is_confirmed_by_as_many_runs_as_the_failure_rate_calls_for() {
 }
 
 #[test]
-fn a_hunt_at_speed_reproduces_a_lead_at_true_speed_and_never_passes() {
-    let user_dir = user_dir();
-    let command = "faultline hunt p.toml --speed 4 --jobs 1 --fail-fast";
-    let hunt = user_dir.json(&format!("{command} {CORRUPTS} --for 24h --out h"), 1);
-    let (lead, finding) = (&hunt["leads"][0], &hunt["findings"][0]);
-    assert_eq!((&lead["signature"], &lead["reproduced"]), (&json!(SIGNATURE), &json!(true)));
-    assert_ne!(lead["run"], finding["run"]);
-    user_dir.run(&format!("faultline-verify {}", finding["run"]), 0);
-
-    let hunt = user_dir.json(&format!("{command} --for 1s --out correct"), 5);
-    assert_eq!((&hunt["runs"], &hunt["runs_at_speed"], &hunt["leads"]), (&json!(0), &json!(1), &json!([])));
-}
-
-#[test]
 fn a_shrunk_failure_enters_the_corpus_under_the_limits_of_its_own_draw() {
     let user_dir = user_dir();
     // Seed 1 draws the first choice. Only a cluster of one node has the bug.
@@ -340,7 +331,7 @@ fn a_shrunk_failure_enters_the_corpus_under_the_limits_of_its_own_draw() {
     user_dir.edit("p.toml", "nodes = 3", "nodes = '{{ mode }}'");
     user_dir.edit("p.toml", "{{ bug }}", "{{ 'wrong-key:1/20' if mode == 1 else bug }}");
     user_dir.edit("p.toml", "damaged_disks = 1, repairs = true", "damaged_disks = 0");
-    let command = "faultline hunt p.toml --for 24h --jobs 1 --fail-fast --shrink 15s --corpus corpus --out h";
+    let command = "faultline hunt p.toml --for 24h --jobs 1 --fail-fast --shrink 10m --corpus corpus --out h";
     let hunt = user_dir.json(command, 1);
     assert_ne!(hunt["findings"][0]["seed"], 1, "{hunt:#}");
     let corpus: Value = serde_json::from_str(&user_dir.text("corpus/corpus.json")).unwrap();

@@ -1,4 +1,4 @@
-//! The adapter libraries for Python and Go: their own tests, and an adapter that is built on each.
+//! The adapter libraries for Python, Go and Java: their own tests, and an adapter that is built on each.
 
 use e2e::repository;
 
@@ -46,4 +46,38 @@ fn the_go_library_passes_its_tests_and_its_example_conforms() {
     let lie = r#"sed -i 's/Unknown(errors.New("no reply"))/Failed(errors.New("no reply"))/' main.go"#;
     user_dir.run(&format!("cd examples/adapters/refstore; {lie}; go build -o ../.."), 0);
     assert_eq!(user_dir.json("faultline conform examples/refstore-program.toml", 1)["conforms"], false);
+}
+
+const JAVA_PLAN: &str = "examples/adapters/java/plan.toml";
+
+/// By the command at the top of the example's plan.
+fn compile_java_example(user_dir: &UserDir) {
+    let plan = user_dir.text(JAVA_PLAN);
+    let javac = plan.lines().find(|line| line.contains(" javac ")).unwrap().trim_start_matches('#');
+    user_dir.run(&format!("cd examples/adapters/java; {javac}"), 0);
+}
+
+#[test]
+fn the_java_library_passes_its_tests() {
+    let tests = "cd libraries/java; javac -d classes */faultline/*.java; java -cp classes faultline.Tests";
+    assert!(user_dir().run(tests, 0).contains("passed: "));
+}
+
+#[test]
+fn the_java_example_conforms_from_a_cold_jvm() {
+    let user_dir = user_dir();
+    compile_java_example(&user_dir);
+    assert_eq!(user_dir.json(&format!("faultline conform {JAVA_PLAN}"), 0)["conforms"], true);
+}
+
+#[test]
+fn the_java_example_serves_a_simulated_run_and_its_replay() {
+    let user_dir = user_dir();
+    compile_java_example(&user_dir);
+    let run = format!("faultline run {JAVA_PLAN} --engine simulated --seed 1 --rate 100 --duration 6s");
+    user_dir.run(&format!("{run} --out run"), 0);
+    // Where the processor can't trap `cpuid`, a JVM's replay may differ, and `doctor` says so.
+    if std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" cpuid_fault") {
+        assert_eq!(user_dir.json("faultline replay run", 0)["identical"], true);
+    }
 }

@@ -3,7 +3,10 @@
 //! No output is judged by our own idea of its format. Each is given to a reader that somebody else wrote.
 
 mod batch;
+mod both_engines;
+mod builds;
 mod conform;
+mod debugging;
 mod folders;
 mod hunt;
 mod libraries;

@@ -95,6 +95,16 @@ fn every_example_fits_the_schema_and_a_typo_does_not() {
     assert_eq!(user_dir.against_schema("plan", &examples), [""; 0]);
 }
 
+#[test]
+fn the_schema_takes_a_size_with_a_unit_or_as_a_number() {
+    let with_size = |size| SMALL_PLAN.replace("workers = 20", &format!("workers = 20\nvalue_size = {size}"));
+    let user_dir = UserDir::with("number.toml", &with_size("64"));
+    user_dir.write("range.toml", &with_size("'16 B..1 KiB'"));
+    user_dir.write("wrong.toml", &with_size("true"));
+    assert_eq!(user_dir.against_schema("plan", &["number.toml", "range.toml"]), [""; 0]);
+    assert_eq!(user_dir.against_schema("plan", &["wrong.toml"]).len(), 1);
+}
+
 /// Exports a run both ways, and has DuckDB count the rows on which they agree in `columns`.
 fn assert_parquet_matches_jsonl(workload: &str, columns: &str) -> UserDir {
     let user_dir =

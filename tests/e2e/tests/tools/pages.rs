@@ -15,7 +15,7 @@ pub fn blocks<'a>(page: &'a str, language: &str) -> Vec<&'a str> {
 }
 
 /// Every command must succeed, unless its comment says what it exits with.
-fn script(page: &str) -> String {
+pub fn script(page: &str) -> String {
     let page = fs::read_to_string(repository(page)).unwrap();
     let demand = |line: &str| match line.split_once("# exits with ") {
         Some((command, code)) => format!("{command} && exit 99 || test $? = {code}\n"),

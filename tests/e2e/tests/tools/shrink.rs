@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::user_dir::UserDir;
 
 /// Only the kill loses anything.
-const SCRIPT: &str = r#"
+pub const SCRIPT: &str = r#"
 [[faults.scripts]]
 name = "three"
 roles = { victim = "any" }
@@ -115,7 +115,7 @@ fn the_step_that_touched_the_lost_keys_leads_the_page_and_is_tried_first() {
         page.contains(r#"<ol class="suspects"><li><b>kill of n1 n2 n3</b>"#),
         "the kill is no case's first suspect"
     );
-    assert!(page.contains("around kill faults") && page.contains("in-witness"));
+    assert!(page.contains("names no cause") && page.contains("in-witness"));
 
     let mut command = user_dir.shell("exec faultline shrink run --jobs 1");
     let mut shrink = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Instant;
 
 use history::scan::{Call, Name, Settings};
-use history::{Anomaly, Found, KeyHistory, Model, Op, Outcome, Value};
+use history::{Anomaly, Found, KeyHistory, Model, Op, Outcome, TimeLimit, Value};
 use rustc_hash::FxHashMap;
 
 use super::{Indexed, Stop, Typed, flaw, source_of, typed};
@@ -27,7 +26,7 @@ struct Scan<'a> {
 impl GroupRules for Settings {
     /// The certificate is each written name's order in turn, up to its last `ok` operation.
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        let (began, ops) = (Instant::now(), typed::<Settings>(history.ops, |_| true));
+        let (time_limit, ops) = (TimeLimit::after(limits.time), typed::<Settings>(history.ops, |_| true));
         let (mut writes, mut scans) = (BTreeMap::<Name, Vec<(u32, Op)>>::new(), Vec::new());
         for op in &ops {
             let mut write = |name, call| writes.entry(name).or_default().push(as_register(op.at, call, None));
@@ -49,7 +48,7 @@ impl GroupRules for Settings {
         for (name, writes) in writes {
             let reads = scans.iter().filter(|scan| scan.range.contains(&name)).map(|scan| scan.read_of(name));
             let (indexes, ops): (Vec<u32>, Vec<Op>) = writes.into_iter().chain(reads).unzip();
-            let Some(time) = limits.time.checked_sub(began.elapsed()) else {
+            let Some(time) = time_limit.left() else {
                 let reason = Exhausted::Time.describe(limits, "while checking each name");
                 return CheckResult::Undecided { reason };
             };

@@ -3,10 +3,8 @@
 //! A read that leaves the witness is dropped, but a write only becomes unknown, and so may still have taken effect. Neither
 //! step can make a legal history illegal, so nothing that the witness leaves out could excuse it.
 
-use std::time::Instant;
-
 use history::weak_reads::Settings;
-use history::{Op, Value};
+use history::{Op, TimeLimit, Value};
 use rustc_hash::FxHashMap;
 
 use super::Step;
@@ -23,7 +21,7 @@ pub(super) fn find(
 ) -> CheckResult {
     let writes =
         steps.iter().enumerate().filter_map(|(place, step)| Some((step.written()?, place))).collect();
-    let (history, began) = (History { settings, ops, steps, writes }, Instant::now());
+    let (history, time_limit) = (History { settings, ops, steps, writes }, TimeLimit::after(limits.time));
     let acknowledged = (0..steps.len()).filter(|&place| steps[place].is_ok);
     // Many witnesses may be minimal. The clearest is of the operations that broke the rule, unless their outcomes are unknown.
     let mut kept = history
@@ -36,7 +34,7 @@ pub(super) fn find(
     while size > 1 || has_shrunk {
         (size, has_shrunk) = (size.div_ceil(2), false);
         for from in (0..kept.len()).step_by(size).rev() {
-            if began.elapsed() > limits.time {
+            if time_limit.is_reached() {
                 let reason = "reached the time limit while cutting a violation down to a minimal witness";
                 return CheckResult::Undecided { reason: reason.to_owned() };
             }

@@ -30,6 +30,9 @@ pub(crate) use self::migration::status_in_evidence;
 use self::recent_faults::RecentFaults;
 use crate::{Facts, Hosts};
 
+/// A node may stop at each damaged file that it finds, and repair it at its next start. One that stops more often is stuck.
+const MAX_STOPS_TO_REPAIR: usize = 5;
+
 /// What the events so far say of the store's processes and their hosts.
 #[derive(Clone, Debug)]
 pub struct Timeline {
@@ -386,12 +389,26 @@ impl Timeline {
             _ if judged.answer.is_foreign() => {
                 Some(Excuse::of_silence(down, self.left_too_little(&judged.describe())))
             }
+            Answer::Accounted(Account::DamagedDisk) if self.fails_to_repair(judged) => None,
             Answer::Accounted(_) => {
                 let why = format!("{}, and had not run for long since", judged.describe());
                 Some(Excuse { effects: &[Effect::LateSilence], ..Excuse::of_silence(down, why) })
             }
             _ => None,
         }
+    }
+
+    /// Whether the node claims to repair its disk by itself, and has stopped on it many times since the store was last ready.
+    fn fails_to_repair(&self, judged: &JudgedExit) -> bool {
+        let group = self.plan.store.group_of(judged.node);
+        let recent = self.exits.iter().rev().take_while(|exit| exit.during.from.0 > self.last_ready().0);
+        let mut earlier = recent.filter(|exit| {
+            (exit.node, &exit.answer) == (judged.node, &judged.answer)
+                && exit.during.until.0 < judged.during.until.0
+        });
+        group.tolerates.repairs
+            && self.plan.store.spec(&group).repair.is_empty()
+            && earlier.nth(MAX_STOPS_TO_REPAIR - 1).is_some()
     }
 
     fn left_too_little(&self, what: &str) -> String {

@@ -32,7 +32,13 @@ pub(super) fn failure(facts: &Facts, what: &What, nodes: &Nodes, during: Interva
     );
     let suspects = [crashing, suspects].into_iter().find(|nodes| !nodes.is_empty());
     let suspects = suspects.unwrap_or_else(|| facts.plan.store.node_ids().collect());
-    StoreFailure::new(StoreFailureKind::NoRecovery, suspects, during, evidence)
+    let silent = if let What::Readiness { silent: Some(silent), .. } = what {
+        silent & &suspects
+    } else {
+        Nodes::new()
+    };
+    let failure = StoreFailure::new(StoreFailureKind::NoRecovery, suspects, during, evidence);
+    StoreFailure { silent_nodes: silent.into_iter().collect(), ..failure }
 }
 
 /// For a wait that began at `since`.

@@ -136,7 +136,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(of_restored)
         .for_each(|note| result.run_verdict.note(note));
     simulation::qualify(&mut result, facts);
-    crate::leads::at_speed(result, &analysis.tally, reasons)
+    crate::faster_clocks::qualify(result, &analysis.tally, reasons)
 }
 
 fn gaps(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {

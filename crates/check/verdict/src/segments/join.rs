@@ -88,7 +88,11 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
     }
     all.run_verdict.add_keys_of(earlier.run_verdict, |key| key_name(number, key));
 
-    for disk in earlier.store_failures.iter_mut().flat_map(|failure| &mut failure.disks) {
+    for disk in earlier
+        .store_failures
+        .iter_mut()
+        .flat_map(|failure| failure.disks.iter_mut().chain(&mut failure.stacks))
+    {
         *disk = format!("{FOLDER}/{number}/{disk}");
     }
     all.store_failures.splice(..0, earlier.store_failures);

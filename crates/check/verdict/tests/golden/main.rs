@@ -45,7 +45,7 @@ macro_rules! scripts {
 
 scripts! {
     checks: [commands, restores],
-    attribution: [early_drains, exits, exposure, hangs, kills, silence],
+    attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,

@@ -6,11 +6,11 @@ mod search;
 mod steps;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use history::own::{Call, Datum, Settings};
-use history::{KeyHistory, Moment, Op, OpId, Outcome};
+use history::{KeyHistory, Moment, Op, OpId, Outcome, TimeLimit};
 use model_file::ModelError;
 use rustc_hash::FxHashSet;
 
@@ -32,7 +32,7 @@ impl GroupRules for Settings {
     }
 
     fn confirm_witness(&self, history: KeyHistory, witness: &[Op], limit: Duration) -> Result<(), Rejection> {
-        let deadline = Instant::now().checked_add(limit);
+        let deadline = TimeLimit::after(limit);
         Steps::with(*self, |steps| {
             let mut max_work = FIRST_WORK;
             loop {
@@ -54,7 +54,7 @@ impl GroupRules for Settings {
         effort: Effort,
         limit: Duration,
     ) -> Result<bool, Rejection> {
-        let deadline = Instant::now().checked_add(limit);
+        let deadline = TimeLimit::after(limit);
         Steps::with(*self, |steps| {
             Ok(is_legal(steps, history.ops, part, FIRST_WORK * u64::from(effort.0), deadline)? == Some(false))
         })
@@ -118,7 +118,7 @@ fn is_legal(
     ops: &[Op],
     witness: &[Op],
     max_work: u64,
-    deadline: Option<Instant>,
+    deadline: TimeLimit,
 ) -> Result<Option<bool>, Rejection> {
     let ids: FxHashSet<OpId> = witness.iter().map(|op| op.id).collect();
     let (mut shown, mut helpers) = (Vec::new(), BTreeMap::new());

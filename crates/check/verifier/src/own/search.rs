@@ -9,11 +9,10 @@
 //! - A configuration is skipped if a known one differs only in having used some of its helpers and no others.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use fixedbitset::FixedBitSet;
-use history::Moment;
 use history::own::Datum;
+use history::{Moment, TimeLimit};
 use rustc_hash::FxHashMap;
 
 use super::steps::{Known, State, Steps};
@@ -44,7 +43,7 @@ pub struct Search<'a> {
     /// that is really possible, and more, in fewer configurations.
     pub is_relaxed: bool,
     pub max_work: u64,
-    pub deadline: Option<Instant>,
+    pub deadline: TimeLimit,
 }
 
 #[derive(Clone)]
@@ -65,7 +64,7 @@ impl Search<'_> {
         let size =
             |it: &Configuration| 2 * size_of::<Configuration>() + self.shown.len() / 8 + 4 * it.used.len();
         while let Some(mut now) = pending.pop_front() {
-            let is_late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
+            let is_late = self.deadline.is_reached();
             if is_late || bytes + pending.len() * size(&now) + steps.bytes > MEMORY {
                 return Err(Rejection::TooHard);
             }

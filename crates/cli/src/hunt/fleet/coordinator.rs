@@ -124,7 +124,7 @@ impl HuntCoordinator<'_> {
             self.corpus.add(lesson);
             self.unsaved_since.get_or_insert_with(Instant::now);
         }
-        let slots = if self.machines.has(&machine, &agent) { slots } else { 0 };
+        let slots = if self.machines.has(&machine, &agent) { slots } else { Default::default() };
         let plans = Plans(|seed| spec.plan(seed), &self.corpus);
         Answer { directives, orders: self.hunt.assign(clock.now(), &agent, slots, &plans) }
     }
@@ -132,7 +132,7 @@ impl HuntCoordinator<'_> {
     async fn save_corpus(&mut self) -> Result<()> {
         let (store, is_over) = (&self.leadership.store, self.hunt.ledger().is_over);
         if is_over && self.corpus.covered().runs > 0 {
-            store.put(&TRANSITIONS, self.corpus.covered()).await?;
+            store.put(&TRANSITIONS, &self.corpus.covered()).await?;
         }
         if is_over && !self.hunter.spec.keeps_corpus {
             store.delete(&CORPUS).await?;

@@ -19,13 +19,14 @@ use verdict::RunDir;
 
 use super::late_runs::runs_on_fleet;
 use super::leadership::Leadership;
-use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, SPEC, Spec, TRANSITIONS, id_of_run};
+use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, SPEC, Spec, TRANSITIONS, digest, id_of_run};
 use crate::ci::CiFlags;
 use crate::exit::usage;
 use crate::folder::publish;
 use crate::hunt::progress::Progress;
 use crate::hunt::result::Ended;
 use crate::hunt::runs::HuntClock;
+use crate::nights;
 use crate::output::{Output, say};
 use crate::run::{Interrupts, fetch_ended};
 use crate::shrink::in_hunt;
@@ -120,6 +121,7 @@ impl Follower<'_> {
         };
         let ledger = self.add_late_runs(ledger?, folder).await?;
         self.show(&mut progress, &ledger);
+        nights::record_hunt(self.access, id, &digest::of(self.spec, &ledger)).await;
         Ok(ledger)
     }
 
@@ -255,7 +257,6 @@ impl Follower<'_> {
         }
         Ok(Ended {
             plan: spec.name.clone(),
-            engine: plan::Engine::Real,
             build: spec.build.clone(),
             id: Some(id.clone()),
             settings: spec.settings.clone(),

@@ -1,5 +1,5 @@
 //! `faultline hunter`: makes a hunt's runs on one machine of a fleet. It has no privileges, and asks its agent for a
-//! local agent for each run.
+//! local agent or a supervisor for each run.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -13,17 +13,18 @@ use coordination::{Access, Entry, Revision};
 use futures::future::{LocalBoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hunt::{Directive, Order, RunState, Saved};
-use nemesis::Learned;
+use hunt::{Directive, Order, RunState, Saved, Slots};
+use simulated_run::{HostingAgent, Parent};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 use verdict::RunDir;
 
 use super::{Answer, COORDINATOR, MACHINES, Report, SPEC, Spec, coordinator, id_of_run};
+use crate::corpus::Lesson;
 use crate::hunt::cpu::CpuSample;
 use crate::hunt::runs::{HuntClock, Started};
-use crate::run::{Event, Finished, Group, PrivateAgent, run_on};
+use crate::run::{Event, Finished, Group, Options, PrivateAgent, run_on, simulated};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -145,7 +146,7 @@ struct Worker<'a> {
     group: Group<Started>,
     /// The runs that have ended and are not yet counted, and what they add to the corpus.
     ended: BTreeMap<u64, RunState>,
-    lessons: BTreeMap<u64, Learned>,
+    lessons: BTreeMap<u64, Lesson>,
     /// The ended runs that are being saved.
     saving: BTreeMap<u64, RunState>,
     saves: FuturesUnordered<LocalBoxFuture<'a, (u64, Result<Saved>)>>,
@@ -234,11 +235,12 @@ impl<'a> Worker<'a> {
         self.sequence.1 += 1;
         self.reported_failures = self.failed_runs();
         let waiting = self.ended.iter().chain(&self.saving).map(|(number, state)| (*number, state.clone()));
+        let slots = Slots { real: self.slots, simulated: self.hunter.assignment.machine.cores };
         Report {
             agent: super::agent_id(&self.hunter.assignment.machine),
             machine: self.hunter.assignment.machine.name.clone(),
             sequence: self.sequence,
-            slots: if Instant::now() < self.back_off.0 { 0 } else { self.slots },
+            slots: if Instant::now() < self.back_off.0 { Slots::default() } else { slots },
             was_preempted: self.hunter.assignment.was_preempted && !self.has_had_answer,
             runs: self.group.states().into_iter().chain(waiting).collect(),
             lessons: self.lessons.clone(),
@@ -279,6 +281,11 @@ impl<'a> Worker<'a> {
         let (agent, bundle) = (self.hunter.agent.clone(), self.hunter.spec.bundle_of(&plan));
         let folder = self.hunter.assignment.run_folder(number);
         self.group.start_with(on_failure, folder, tag, async move |id, options, run_dir| {
+            if plan.engine.is_simulated() {
+                let host = HostingAgent { agent, number, folder: run_dir.folder().into(), files: bundle? };
+                let options = Options { parent_of_simulations: Parent::Agent(Box::new(host)), ..options };
+                return simulated::run(plan, id, &options, run_dir).await;
+            }
             let cluster =
                 Cluster { bundle: bundle?, access: agent.open_cluster(number).await?, agent, number };
             run_on(async { Ok(cluster) }, plan, id, &options, run_dir).await
@@ -297,7 +304,7 @@ impl<'a> Worker<'a> {
             }
         };
         if let (RunState::Finished { .. }, Ok(facts)) = (&state, RunDir::at(&run.folder).facts()) {
-            self.lessons.insert(run.tag.number, Learned::of_run(&facts.plan, &facts.journal.episodes));
+            self.lessons.insert(run.tag.number, Lesson::of(&facts));
         }
         self.ended.insert(run.tag.number, state);
     }
@@ -311,7 +318,8 @@ impl<'a> Worker<'a> {
     }
 
     fn adjust_slots(&mut self) {
-        let (is_full, (since, sample)) = (self.group.running().len() == self.slots, self.sampled);
+        let real = self.group.running().filter(|run| !run.tag.is_extra).count();
+        let (is_full, (since, sample)) = (real == self.slots, self.sampled);
         if is_full && since.elapsed() < SLOTS_INTERVAL {
             return;
         }

@@ -86,6 +86,7 @@ impl Follower<'_> {
             Summary::of(&result, Some(&facts), hunt.ledger().searched_for.unwrap_or_default(), false);
         if run_dir.was_decided_by_fetch() {
             // The reasons of a run that was killed say only that.
+            summary.simulator_problem = None;
             let is_unexplained =
                 had_saved_a_finding && summary.failures.is_empty() && summary.leads.is_empty();
             let lost_replies = facts.log.iter().filter_map(verdict::rules_out_pass);

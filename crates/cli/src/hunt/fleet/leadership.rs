@@ -62,7 +62,7 @@ impl<'a> Leadership<'a> {
                 hunt.interrupt();
             }
             if let Some(name) = self.spec.build.as_ref().filter(|name| self.may_record(name, hunt.ledger())) {
-                let own = hunt.ledger().as_build(name, self.spec.files().digest());
+                let own = hunt.ledger().as_build(name, self.spec.settings.engine, self.spec.files().digest());
                 let add = |earlier: Option<Build>| {
                     let mut build = own.clone();
                     build.add(earlier.unwrap_or_default());

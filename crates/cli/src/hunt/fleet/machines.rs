@@ -6,7 +6,7 @@ use std::time::Duration;
 use agent::{Agent, Borrower, StartHunter};
 use anyhow::Result;
 use coordination::{Demand, Machine, MachineName, Share};
-use hunt::{Hunt, Loss};
+use hunt::{Hunt, Loss, Slots};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -185,7 +185,8 @@ impl<'a> Machines<'a> {
                 }),
             );
         }
-        hunt.capacity = self.share.values().map(|it| it.machine.clusters()).sum();
+        let sum = |of: fn(&Machine) -> usize| self.share.values().map(|it| of(&it.machine)).sum();
+        hunt.capacity = Slots { real: sum(Machine::clusters), simulated: sum(|machine| machine.cores) };
         for agent in Vec::from_iter(hunt.machines().into_iter().map(str::to_owned)) {
             let Ok(name) = machine_of(&agent).parse::<MachineName>() else { continue };
             if !self.has(&name, &agent) {

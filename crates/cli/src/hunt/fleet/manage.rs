@@ -1,54 +1,74 @@
 //! What `faultline fleet runs`, `cancel` and `delete` do with hunts.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use agent::Survey;
 use anyhow::Result;
 use coordination::{Access, Coordinator, Loan, RunId, Team, cancellation};
+use futures::{StreamExt, stream};
 use history::count;
-use hunt::Ledger;
+use hunt::{Ledger, clip};
+use report::nights::{Kind, Outcome};
 
 use super::late_runs::runs_on_fleet;
-use super::{HUNTS, LEDGER, Listing, SPEC, id_of_run};
+use super::{HUNTS, LEDGER, Listing, SPEC, digest, id_of_run};
 use crate::exit::usage;
 use crate::hunt::progress::describe_runs;
+use crate::nights::catalog::{Item, in_utc};
+use crate::nights::{self, Digest};
 
-/// One line of `faultline fleet runs`.
-pub struct ListedHunt {
-    pub id: String,
-    pub team: Team,
-    pub state: &'static str,
-    pub detail: String,
-    pub cannot_pass: Option<String>,
-}
+const READ_AT_ONCE: usize = 8;
 
-/// The hunts that have these `loans`, and then the team's others, the latest first.
-pub async fn list(access: &Access, loans: &[Loan]) -> Result<Vec<ListedHunt>> {
-    let mut hunts = Vec::new();
-    for Loan { hunt, team, machines } in loans {
-        // Each team writes its own ledgers, and an unreadable one must not hide the rest from an operator.
-        let Ledger { tally, .. } =
-            access.store.of_run(team, hunt).value(&LEDGER).await.ok().flatten().unwrap_or_default();
+/// The team's hunts that have any of these `loans`, and then its others, the latest first. `digests` are the team's, and `kept`
+/// all of its runs.
+pub async fn list(
+    access: &Access,
+    team: &Team,
+    loans: &[Loan],
+    digests: &BTreeMap<String, Digest>,
+    kept: &[RunId],
+) -> Result<Vec<Item>> {
+    let (listings, loans) =
+        (access.store.of_team(team).list(&HUNTS).await?, loans.iter().filter(|it| it.team == *team));
+    let mut others =
+        Vec::from_iter(listings.iter().filter(|(id, _)| loans.clone().all(|it| it.hunt.as_str() != *id)));
+    others.sort_by_key(|(_, entry)| Reverse(entry.created));
+    let others = others.into_iter().filter_map(|(id, _)| Some((id.parse().ok()?, None)));
+    let item = async |(id, loan): (RunId, Option<&Loan>)| {
+        let read = match digests.get(id.as_str()).filter(|_| loan.is_none()) {
+            Some(digest) => Ok((digest.clone(), Ledger::default())),
+            None => digest::unconcluded(&access.store.of_run(team, &id), &id, kept).await,
+        };
+        let lacking = if read.is_ok() { Outcome::Lost } else { Outcome::Unreadable };
+        let (mut digest, Ledger { tally, .. }) = read.unwrap_or_else(|error| {
+            let listing = listings.get(id.as_str()).map(|entry| &entry.value);
+            let blank = Digest::blank(Kind::Hunt, listing.map_or_else(SystemTime::now, |it| it.began));
+            let plan = listing.map(|Listing { plan, .. }| clip(plan));
+            (Digest { plan, why: Some(format!("{error:#}")), ..blank }, Ledger::default())
+        });
+        let Some(Loan { machines, .. }) = loan else {
+            let advice = || format!("it stopped before its end; `faultline fleet attach {id}` concludes it");
+            digest.why = digest.why.take().or_else(|| digest.verdict.is_none().then(advice));
+            let (detail, outcome) = (format!("begun {}", in_utc(digest.submitted)), digest.verdict);
+            let outcome = outcome.map_or(lacking, Outcome::Verdict);
+            return Item { id, state: "ended", detail, cannot_pass: None, outcome, digest };
+        };
         let found = tally.findings.first().map(|finding| format!("it has found {}", finding.failure.label()));
-        hunts.push(ListedHunt {
-            id: hunt.to_string(),
-            team: team.clone(),
-            state: if machines.is_empty() { "waiting" } else { "hunting" },
+        let (state, outcome) =
+            if machines.is_empty() { ("waiting", Outcome::Waiting) } else { ("hunting", Outcome::Running) };
+        Item {
+            id,
+            state,
             detail: format!("{}, {}", count(machines.len() as u64, "machine"), describe_runs(&tally)),
             cannot_pass: found.or(tally.problems.first().cloned()),
-        });
-    }
-    let Ok(team) = access.credentials.team() else { return Ok(hunts) };
-    let mut others = Vec::from_iter(access.team()?.list(&HUNTS).await?);
-    others.retain(|(id, _)| hunts.iter().all(|hunt| hunt.id != *id));
-    others.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.created));
-    for (id, entry) in others {
-        let Listing { plan, began } = entry.value;
-        let detail =
-            format!("{plan}, begun {}", humantime::format_rfc3339_seconds(began.min(SystemTime::now())));
-        hunts.push(ListedHunt { id, team: team.clone(), state: "ended", detail, cannot_pass: None });
-    }
-    Ok(hunts)
+            outcome: digest.verdict.map_or(outcome, Outcome::Verdict),
+            digest,
+        }
+    };
+    let hunts = loans.clone().map(|loan| (loan.hunt.clone(), Some(loan))).chain(others);
+    Ok(stream::iter(hunts).map(item).buffered(READ_AT_ONCE).collect().await)
 }
 
 pub async fn cancel(access: &Access, id: &RunId) -> Result<()> {
@@ -84,5 +104,6 @@ pub async fn kept_runs(access: &Access, team: &Team, id: &RunId) -> Result<Vec<R
 /// Deletes all that etcd has of the hunt. `store` is the whole store.
 pub async fn forget(store: &Coordinator, team: &Team, id: &RunId) -> Result<()> {
     store.of_run(team, id).clear().await?;
+    nights::forget(&store.of_team(team), id).await?;
     Ok(store.of_team(team).delete(&HUNTS.key(id)).await?)
 }

@@ -8,6 +8,7 @@
 //! Only the coordinator holds a lease or writes to etcd regularly, so the load there does not grow with the runs.
 
 mod coordinator;
+mod digest;
 mod follow;
 pub mod hunter;
 mod late_runs;
@@ -21,13 +22,12 @@ use std::time::SystemTime;
 
 use agent::hunting::ID_PREFIX;
 use coordination::{Dir, Key, RunId};
-use hunt::{Directive, Ledger, Order, RunState};
-use nemesis::Learned;
+use hunt::{Directive, Ledger, Order, RunState, Slots};
 use plan::Plan;
 use serde::{Deserialize, Serialize};
 
 use self::spec::Spec;
-use crate::corpus::Corpus;
+use crate::corpus::{Corpus, Lesson};
 
 pub use self::follow::attach;
 pub(super) use self::submit::hunt;
@@ -68,12 +68,12 @@ struct Report {
     /// A random id of the hunter, and the number of this report. A network that heals may deliver old ones late.
     sequence: (u32, u64),
     /// How many runs the machine can have at once.
-    slots: usize,
+    slots: Slots,
     /// Set in a hunter's first report, if the machine's earlier runs of this hunt were preempted.
     was_preempted: bool,
     runs: Vec<(u64, RunState)>,
     /// What each finished run adds to the corpus.
-    lessons: std::collections::BTreeMap<u64, Learned>,
+    lessons: std::collections::BTreeMap<u64, Lesson>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -31,8 +31,7 @@ pub struct Spec {
     pub name: String,
     text: String,
     rate: Option<u32>,
-    speed: Option<u8>,
-    vars: Vec<(String, String)>,
+    pub vars: Vec<(String, String)>,
     variants: Vec<Variant>,
     pub settings: Settings,
     pub needs: Needs,
@@ -67,17 +66,16 @@ impl Spec {
         first: &Plan,
         settings: &Settings,
     ) -> Result<(Spec, Vec<Shipment>)> {
-        let (file, Overrides { rate, speed, vars, .. }) = (&arguments.plan.file, arguments.plan.overrides());
+        let (file, Overrides { rate, vars, .. }) = (&arguments.plan.file, arguments.plan.overrides());
         let mut spec = Spec {
             name: first.name.clone(),
             text: std::fs::read_to_string(file)?,
             rate,
-            speed,
             vars,
             variants: Vec::new(),
             settings: settings.clone(),
             needs: Needs { build: Some(BUILD.into()), ..Needs::default() },
-            build: arguments.build.clone(),
+            build: first.build.clone(),
             began: SystemTime::now(),
             keeps_corpus: arguments.plan.corpus.is_some(),
         };
@@ -158,9 +156,9 @@ impl Spec {
             seed: Some(seed),
             duration: self.settings.load,
             rate: self.rate,
-            speed: self.speed,
-            engine: None,
+            engine: Some(self.settings.engine),
             vars: self.vars.clone(),
+            build: self.build.clone(),
         }
     }
 
@@ -172,7 +170,9 @@ impl Spec {
                  plan has {nodes}; lower store.nodes, or use `faultline run --fleet`"
             )));
         }
-        self.needs.abilities.extend(controller::abilities_needed(plan));
+        if plan.engine.is_real() {
+            self.needs.abilities.extend(controller::abilities_needed(plan));
+        }
         Ok(())
     }
 }

@@ -212,6 +212,17 @@ pub struct Incident {
 }
 
 impl Episode {
+    /// The waits in which the load was idle.
+    pub fn idle_stretches(&self) -> impl Iterator<Item = &Wait> {
+        let is_idle =
+            |name: &String| self.script.events.get(name).is_some_and(|it| it.on == plan::Occurrence::Idle);
+        self.waits.iter().filter(move |wait| is_idle(&wait.event))
+    }
+
+    pub fn idle_time(&self) -> Duration {
+        self.idle_stretches().map(|wait| wait.lasted).sum()
+    }
+
     /// Whether the scheduler drew it, and the plan asks for none of its steps.
     pub fn is_dispensable(&self, plan: &Plan) -> bool {
         self.script.optional && self.turn >= plan.faults.scripts.len()
@@ -390,6 +401,7 @@ impl fmt::Display for Injection {
             Fault::ClockRate { percent, .. } => write!(f, "{kind} of {percent:+}% at {nodes}"),
             Fault::PacketLoss { percent, .. } => write!(f, "{kind} of {percent}% at {nodes}"),
             Fault::CpuStarvation { percent, .. } => write!(f, "{kind} of {nodes} to {percent}%"),
+            Fault::ThreadStall { by, .. } => write!(f, "{kind} of up to {by:?} at {nodes}"),
             Fault::LostWrite { misdirected: true, .. } => write!(f, "{kind} of {nodes}, misdirected"),
             Fault::Delay { by, .. } => write!(f, "{kind} of {by:?} at {nodes}"),
             Fault::CrashPoint { at, when, effect, .. } => {

@@ -60,11 +60,23 @@ impl Journal {
     /// Every planned fault that the store reached. An episode that does not count is listed as an attempt of the one
     /// that repeated it.
     pub fn faults(&self) -> Vec<FaultReport> {
+        self.reports(|injection| !injection.is_unused())
+    }
+
+    /// A turn may be repeated with a shorter script, whose last step then has the attempts at all later ones.
+    fn reports(&self, is_wanted: impl Fn(&Injection) -> bool) -> Vec<FaultReport> {
         let mut faults = Vec::new();
         for (last, earlier) in self.turns() {
-            for (step, injection) in last.faults.iter().enumerate().filter(|(_, each)| !each.is_unused()) {
-                let earlier_attempts = earlier.iter().filter_map(|episode| attempt(episode, step)).collect();
-                faults.push(FaultReport { earlier_attempts, ..report(last, injection) });
+            for (step, injection) in last.faults.iter().enumerate().filter(|(_, each)| is_wanted(each)) {
+                let is_last = step + 1 == last.faults.len();
+                let earlier_attempts = earlier.iter().flat_map(|episode| {
+                    let end = if is_last { episode.faults.len() } else { step + 1 };
+                    (step..end).filter_map(|step| attempt(episode, step))
+                });
+                faults.push(FaultReport {
+                    earlier_attempts: earlier_attempts.collect(),
+                    ..report(last, injection)
+                });
             }
         }
         faults
@@ -84,11 +96,7 @@ impl Journal {
 
     /// The faults that were put in place and removed again without affecting the store. They count for nothing.
     pub fn not_reached(&self) -> Vec<FaultReport> {
-        let mut faults = Vec::new();
-        for (last, _) in self.turns() {
-            faults.extend(last.faults.iter().filter(|each| each.is_unused()).map(|each| report(last, each)));
-        }
-        faults
+        self.reports(Injection::is_unused)
     }
 
     /// The faults that were begun, in episodes that do not count. `judged` is this journal up to an incident that ended it.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rpc::Team;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +19,11 @@ pub trait Backend: Send + Sync {
     fn reopen(&self) -> Arc<dyn Backend>;
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error>;
+
+    /// The teams that have any key. Only a fleet's store can list them.
+    async fn teams(&self) -> Result<Vec<Team>, Error> {
+        Err(Error::Refused("this store has no list of teams".into()))
+    }
 
     /// The batch's revision, or `None` if a condition did not hold and nothing was written.
     async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error>;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rpc::{Address, Client, Dialer, Identity, Request, Router};
+use rpc::{Address, Client, Dialer, Identity, Request, Router, Team};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -64,6 +64,9 @@ pub fn resolve(list: &str) -> anyhow::Result<Vec<SocketAddr>> {
 struct Read(Span);
 
 #[derive(Serialize, Deserialize)]
+struct ListTeams;
+
+#[derive(Serialize, Deserialize)]
 struct Apply(Batch);
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +83,7 @@ struct RevokeLease(LeaseId);
 
 rpc::requests! {
     Read => Result<Snapshot, Error>;
+    ListTeams => Result<Vec<Team>, Error>;
     Apply => Result<Option<Revision>, Error>;
     AwaitChange => Result<(), Error>, within QUIET_LIMIT.saturating_mul(2);
     GrantLease => Result<LeaseId, Error>;
@@ -96,6 +100,10 @@ impl Coordinator {
             reads: Mutex::default(),
         });
         let router = gateway.route(router, |request, Read(span)| async move { request.read(span).await });
+        let router = gateway.route(router, |request, ListTeams| async move {
+            request.owns(ROOT)?;
+            request.backend().teams().await
+        });
         let router = gateway.route(router, |request, Apply(batch)| async move { request.apply(batch).await });
         let router = gateway.route(router, |request, AwaitChange(span, revision)| async move {
             request.may_read(&span)?;
@@ -238,6 +246,10 @@ impl Backend for Gateways {
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
         self.call(Read(span.clone())).await
+    }
+
+    async fn teams(&self) -> Result<Vec<Team>, Error> {
+        self.call(ListTeams).await
     }
 
     async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rpc::{Dialer, Team};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use self::backend::{Condition, RETRY_PAUSE, Snapshot, Span};
 use self::key::ROOT;
@@ -40,6 +40,9 @@ pub use transaction::Transaction;
 const MAX_PAGE_DEPTH: usize = 16;
 /// After this many reads in a row at an earlier revision, a watch believes them: etcd was restored from a backup.
 const STALE_READS: usize = 3;
+/// A watch waits for changes only after a read that is this recent. To wait from an old revision, etcd scans every later
+/// write of the whole fleet, and serves nothing else meanwhile.
+const MAX_READ_AGE: Duration = Duration::from_millis(100);
 /// Long enough for an election in etcd, and short enough for a command that someone waits for.
 const DEFAULT_OUTAGE_LIMIT: Duration = Duration::from_secs(30);
 
@@ -111,6 +114,11 @@ impl Coordinator {
     /// The part of the whole store that only `team` may see.
     pub fn of_team(&self, team: &Team) -> Self {
         self.under(&format!("teams/{team}"))
+    }
+
+    /// The teams that have used the fleet. Only the operator may ask.
+    pub async fn teams(&self) -> Result<Vec<Team>, Error> {
+        self.retry(|| self.backend.teams()).await
     }
 
     /// The part of the whole store that belongs to one run.
@@ -308,6 +316,7 @@ pub struct Watch<T> {
     span: Span,
     parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     seen: Option<Snapshot>,
+    last_read: Instant,
     stale_reads: usize,
 }
 
@@ -317,7 +326,7 @@ impl<T> Watch<T> {
         span: Span,
         parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     ) -> Self {
-        Self { store, span, parse, seen: None, stale_reads: 0 }
+        Self { store, span, parse, seen: None, last_read: Instant::now(), stale_reads: 0 }
     }
 
     /// The first call returns the present state, and each later one waits for a newer state.
@@ -325,12 +334,14 @@ impl<T> Watch<T> {
     pub async fn next(&mut self) -> Result<T, Error> {
         loop {
             if let Some(seen) = &self.seen
+                && self.last_read.elapsed() <= MAX_READ_AGE
                 && self.store.backend.await_change(&self.span, seen.revision).await.is_err()
             {
                 // If the error persists, the next read reports it.
                 sleep(RETRY_PAUSE).await;
             }
             let now = self.store.read(&self.span).await?;
+            self.last_read = Instant::now();
             let is_stale = self.seen.as_ref().is_some_and(|seen| now.revision < seen.revision);
             self.stale_reads = if is_stale { self.stale_reads + 1 } else { 0 };
             match &mut self.seen {

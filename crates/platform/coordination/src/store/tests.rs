@@ -15,6 +15,8 @@ use super::{Backend, Coordinator, Error, Key, LeaseId, Revision};
 struct Lossy {
     store: Embedded,
     dice: Arc<Mutex<StdRng>>,
+    /// The most writes by which a watch has been behind when it began to wait.
+    longest_lag: Arc<Mutex<i64>>,
 }
 
 #[async_trait]
@@ -46,6 +48,9 @@ impl Backend for Lossy {
     }
 
     async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+        let lag = self.store.read(span).await?.revision.0 - revision.0;
+        let longest = lag.max(*self.longest_lag.lock().unwrap());
+        *self.longest_lag.lock().unwrap() = longest;
         self.store.await_change(span, revision).await
     }
 
@@ -66,8 +71,13 @@ impl Backend for Lossy {
     }
 }
 
+fn lossy_link() -> Lossy {
+    let dice = Arc::new(Mutex::new(StdRng::seed_from_u64(1)));
+    Lossy { store: Embedded::new(), dice, longest_lag: Arc::default() }
+}
+
 fn lossy_store() -> Coordinator {
-    Coordinator::on(Lossy { store: Embedded::new(), dice: Arc::new(Mutex::new(StdRng::seed_from_u64(1))) })
+    Coordinator::on(lossy_link())
 }
 
 const NUMBER: Key<u32> = Key::new("number");
@@ -164,4 +174,19 @@ async fn a_directory_that_fits_in_no_reply_is_read_in_pages() {
     assert!(store.list(&numbers).await.is_err());
     let listed = store.list_in_pages(&numbers).await.unwrap();
     assert!(listed.len() == 3000 && listed.iter().all(|(name, entry)| *name == format!("{:x}", entry.value)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_is_often_cancelled_never_waits_from_an_old_revision() {
+    let (link, other) = (lossy_link(), Key::<u32>::new("other"));
+    let (watched, written) = (Coordinator::on(link.clone()), Coordinator::on(link.store.clone()));
+    let mut watch = watched.watch(&NUMBER);
+    assert_eq!(watch.next().await.unwrap(), None);
+    for number in 0..100 {
+        assert!(tokio::time::timeout(Duration::from_secs(1), watch.next()).await.is_err());
+        written.put(&other, &number).await.unwrap();
+    }
+    written.put(&NUMBER, &7).await.unwrap();
+    assert_eq!(watch.next().await.unwrap().unwrap().value, 7);
+    assert_eq!(*link.longest_lag.lock().unwrap(), 0);
 }

@@ -66,7 +66,7 @@ pub fn run() -> Result<()> {
     let shared =
         Arc::new(Shared { disk: Mutex::new(disk), alarm: Alarm::new()?, refusals: Refusals::default() });
     let timer = shared.clone();
-    thread::spawn(move || keep_time(&timer, spec.speed));
+    thread::spawn(move || keep_time(&timer));
     init.send(&())?;
 
     let mut session = None;
@@ -139,14 +139,14 @@ fn obey(
     init.send(&())
 }
 
-/// Answers each held sync when it is due, and writes back the changes that are old by a clock at this `speed`.
-fn keep_time(shared: &Shared, speed: u8) {
+/// Answers each held sync when it is due, and writes back the changes that are old.
+fn keep_time(shared: &Shared) {
     let mut next_write_back = Duration::ZERO;
     loop {
         let mut disk = lock(&shared.disk);
         let now = disk.node.now();
         if now >= next_write_back {
-            disk.write_back(now * speed.into());
+            disk.write_back(now);
             next_write_back = now + WRITE_BACK_EVERY;
         }
         let next = disk.finish_due_syncs().map_or(next_write_back, |due| due.min(next_write_back));

@@ -21,6 +21,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{dup2_stdin, setsid};
 use node_model::damage;
+use node_model::preparation::Preparation;
 use node_model::triggers::Triggers;
 use results::DeviationKind;
 use serde::Serialize;
@@ -39,14 +40,14 @@ use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::processes::list_processes;
 use super::root::Root;
-use super::saved_preparation::{SavedPreparation, Unfinished};
-use super::store::{Stage, Store};
+use super::saved_preparation::SavedPreparation;
+use super::store::Store;
 use super::throttle::Throttle;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::unread_damage::UnreadDamage;
 use super::volatile_state::VolatileState;
-use super::{deviations, launch, log, tracer};
+use super::{deviations, launch, log, stack_samples, tracer};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
@@ -66,7 +67,7 @@ struct Init {
     mappings: Option<Mappings>,
     disk: NodeDisk,
     boot: Boot,
-    preparation: Preparation,
+    saved_preparation: SavedPreparation,
     traps: Traps,
     triggers: Triggers,
     resetter: Resetter,
@@ -112,6 +113,13 @@ fn reply<T: Serialize>(channel: &mut Channel, outcome: Result<T>) -> Result<()> 
     channel.send(&outcome.map_err(|error| format!("{error:#}")))
 }
 
+fn reply_with_root<T: Serialize>(channel: &mut Channel, outcome: Result<T>) -> Result<()> {
+    match outcome.and_then(|answer| Ok((answer, crate::Beneath::open("/")?))) {
+        Ok((answer, root)) => channel.send_with(&Ok::<T, String>(answer), &[root.as_fd()]),
+        Err(error) => reply::<T>(channel, Err(error)),
+    }
+}
+
 impl Init {
     fn build(InitConfig { sandbox, mut node }: InitConfig, daemon: Option<Daemon>) -> Result<Init> {
         // Detach from the user's terminal and its Ctrl-C.
@@ -145,16 +153,16 @@ impl Init {
         let mappings = node.persistent.as_deref().zip(disk.fuse());
         let mappings =
             mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
-        let saved_preparation = SavedPreparation::open(node.persistent.as_deref())?;
+        let mut saved_preparation = SavedPreparation::open(node.persistent.as_deref())?;
         root.enter()?;
         disk.prepare()?;
         crate::vsock::advice_on_rings().into_iter().for_each(log::note);
-        let clock = (node.settable_clock || node.variable_clock_rate || node.speed.is_some())
-            .then(|| NodeClock::new(node.variable_clock_rate, node.speed))
+        let clock = (node.settable_clock || node.variable_clock_rate)
+            .then(|| NodeClock::new(node.variable_clock_rate))
             .transpose()?;
 
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
-        let (preparation, prelude) = Preparation::resume(saved_preparation, disk.is_new())?;
+        let preparation = saved_preparation.resume(disk.is_new())?;
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let meets_processes = node.port.is_some() && deliveries.is_none();
@@ -163,13 +171,13 @@ impl Init {
         store.choose_image(next_image);
         store.unread_damage = UnreadDamage::new(disk.is_new());
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
-        store.prelude = prelude;
+        store.preparation = preparation;
         let mapped_pages = mappings.as_ref().map(|it| it.marker.clone());
         let volatile_state = boot.has_memory.clone().map(|memory| VolatileState::new(memory, mapped_pages));
         let traps =
             Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, volatile_state, tracer);
         Ok(Init {
-            preparation,
+            saved_preparation,
             throttle: Throttle::new(freezer),
             store,
             disk,
@@ -231,6 +239,18 @@ impl Init {
                         })?;
                         reply(&mut channel, outcome)?
                     }
+                    Some(Request::ListFiles) => {
+                        let names = |files: Vec<_>| {
+                            Vec::from_iter(files.into_iter().map(std::path::PathBuf::into_os_string))
+                        };
+                        reply_with_root(&mut channel, self.disk.written().map(names))?
+                    }
+                    Some(Request::StopTracing) => {
+                        reply(&mut channel, tracer::release_all(&mut self.traps.tracer))?
+                    }
+                    Some(Request::SampleStacks) => {
+                        reply_with_root(&mut channel, stack_samples::take(&mut self.traps.tracer))?
+                    }
                     Some(Request::SaveDisk(limit)) => {
                         let outcome = channel.send_stream(|to| {
                             ensure!(!self.store.is_alive(), "the store is running");
@@ -265,7 +285,7 @@ impl Init {
             self.traps.next_slowed_sync(),
             self.throttle.next_switch(&self.store.state()),
             self.disk.next_check_at(),
-            self.resetter.next_reset(),
+            self.resetter.schedule.next_reset(),
             self.half_open.next_probe(),
             self.store.next_check(),
             self.triggers.hold.limit(),
@@ -320,7 +340,7 @@ impl Init {
             self.triggers.note_stop();
             self.disk.evict_failed_syncs()?;
         }
-        self.preparation.advance(&mut self.store, &mut self.disk, &mut self.traps)?;
+        self.finish_preparation()?;
         self.triggers.observe_lines(self.store.new_lines(), Instant::now());
         self.triggers.take_hits().into_iter().for_each(|hit| self.react(hit));
         if self.triggers.hold.limit().is_some_and(|limit| limit <= Instant::now()) {
@@ -405,14 +425,7 @@ impl Init {
         match action {
             Action::Start => {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
-                if !self.store.is_alive() {
-                    self.install_build()?;
-                    if self.held_ports.would_refuse_the_store() {
-                        deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
-                    }
-                    self.triggers.observe_start(Instant::now());
-                }
-                self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
+                if self.store.is_alive() { self.store.probe_running() } else { self.start() }
             }
             Action::Kill => self.store.kill(),
             Action::Terminate => self.store.terminate(&mut self.traps),
@@ -433,9 +446,9 @@ impl Init {
                 let wiped = self.while_dead(|disk, _| disk.wipe())?;
                 if wiped.confirmed {
                     self.reboot()?;
-                    self.store.prelude = None;
+                    self.store.preparation = Preparation::default();
                     self.store.unread_damage = UnreadDamage::new(true);
-                    self.preparation.enter(Progress::Due, &self.store)?;
+                    self.saved_preparation.write(&self.store.preparation)?;
                 }
                 Ok(wiped)
             }
@@ -449,6 +462,7 @@ impl Init {
                 let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
                 on_disk.lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)
             }),
+            Action::StallThreads { .. } => anyhow::bail!("only a simulation can stall a thread"),
             Action::SetCpuShare { percent } => {
                 self.throttle.set(percent)?;
                 self.store.probe_not_stopped()
@@ -464,7 +478,7 @@ impl Init {
                 Ok(clock.probe_rate(percent, self.store.state())?.evidence)
             }
             Action::ResetConnections(resets) => self.resetter.start(resets),
-            Action::StopResets => Ok(self.resetter.stop()),
+            Action::StopResets => Ok(self.resetter.schedule.stop()),
             Action::Arm { id, trigger } => {
                 self.triggers.note_armed(id);
                 self.disk.ask_daemon::<()>(Command::Arm(id, trigger.clone()))?;
@@ -503,6 +517,42 @@ impl Init {
         self.disk.rewrite_outdated()
     }
 
+    /// Starts the store, which must be dead, or the command that takes its place.
+    fn start(&mut self) -> Result<Evidence> {
+        self.install_build()?;
+        if self.held_ports.would_refuse_the_store() {
+            deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
+        }
+        self.triggers.observe_start(Instant::now());
+        let (has_init, state) = (self.store.has_init(), self.store.state());
+        if self.store.preparation.begin_start(has_init, &state) {
+            drop(self.disk.wipe()?);
+        }
+        self.saved_preparation.write(&self.store.preparation)?;
+        let started = self.store.start(&mut self.traps)?;
+        self.finish_preparation().map(|()| started)
+    }
+
+    /// Starts the store if the command that took its place has just succeeded.
+    fn finish_preparation(&mut self) -> Result<()> {
+        if !self.store.has_finished_init() {
+            return Ok(());
+        }
+        if self.store.has_unpacked_a_saved_disk() {
+            self.store.unread_damage.take_list();
+        }
+        self.disk.flush()?;
+        self.store.preparation.finish();
+        self.saved_preparation.write(&self.store.preparation)?;
+        if let Err(error) = self.store.start(&mut self.traps) {
+            self.store.fail(format!("{error:#}"));
+        }
+        if self.store.has_failed_prelude {
+            deviations::record(DeviationKind::UnfinishedRepair, Scope::Node, Instant::now());
+        }
+        Ok(())
+    }
+
     fn command(&mut self, command: NodeCommand) -> Result<Evidence> {
         let side_command = self.store.side_command.as_ref();
         let (evidence, prelude) = match command {
@@ -512,21 +562,16 @@ impl Init {
                 side_command.into_iter().for_each(SideCommand::cancel);
                 return Ok(Evidence::confirmed("the command was killed"));
             }
-            NodeCommand::ProbePrelude if self.store.prelude.is_some() => {
-                return Ok(Evidence::unconfirmed("a restore or a repair has yet to succeed"));
-            }
-            NodeCommand::ProbePrelude => return Ok(Evidence::confirmed("no restore or repair is due")),
+            NodeCommand::ProbePrelude => return Ok(self.store.preparation.probe_prelude()),
             NodeCommand::Restore(command) => (self.act(Action::Wipe)?, command),
-            NodeCommand::Repair(_)
-                if matches!(self.preparation.progress, Progress::Due | Progress::Begun) =>
-            {
-                return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
-            }
-            NodeCommand::Repair(command) => (self.store.probe_dead()?, command),
+            NodeCommand::Repair(command) => match self.store.preparation.refusal_of_a_repair() {
+                Some(refusal) => return Ok(refusal),
+                None => (self.store.probe_dead()?, command),
+            },
         };
         if evidence.confirmed {
-            self.store.prelude = Some(prelude);
-            self.preparation.enter(self.preparation.progress, &self.store)?;
+            self.store.preparation.set_prelude(prelude);
+            self.saved_preparation.write(&self.store.preparation)?;
         }
         Ok(evidence)
     }
@@ -589,6 +634,7 @@ impl Init {
             Condition::Running => {
                 self.throttle.lift().and_then(|()| self.store.probe_running()).map(Observation::from)
             }
+            Condition::ThreadStalled => anyhow::bail!("only a simulation can stall a thread"),
             Condition::CpuStarved => {
                 self.store.unless_served_from_outside(self.throttle.probe(&self.store.state()))
             }
@@ -607,7 +653,7 @@ impl Init {
                 Ok(fuse.daemon.ask::<Evidence>(Command::WasFullUnnoticed)?.into())
             }
             Condition::Hold { .. } => bail!("a node can't see the network's rules"),
-            Condition::ConnectionsReset => Ok(self.resetter.probe().into()),
+            Condition::ConnectionsReset => Ok(self.resetter.schedule.probe().into()),
             Condition::ClockRate { percent } => {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;
                 match clock.probe_rate(percent, self.store.state())? {
@@ -630,90 +676,5 @@ impl Init {
         }
         let threads: usize = list_processes()?.iter().map(|process| process.threads.len()).sum();
         Ok(node_model::clocks::while_stalled(is_heal, threads))
-    }
-}
-
-/// Prepares a new disk with the plan's `init` command, before the store first runs on it.
-///
-/// The command takes the store's place meanwhile, so faults reach it and its failure is the node's exit. Its
-/// writes are synced before the store starts, and if it is interrupted it starts again on an empty disk. So a
-/// store never starts on a half-initialised disk. A restore works in the same way. So does a repair, but on the disk as it is.
-/// The store starts even if such a repetition fails, and gets a new repair if it still refuses the disk.
-pub struct Preparation {
-    progress: Progress,
-    saved: SavedPreparation,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Progress {
-    Due,
-    Begun,
-    Done,
-    /// The disk has been prepared, and a repair has begun.
-    Repairing,
-}
-
-impl Preparation {
-    /// Continues from where the node's last incarnation stopped, and returns the restore or the repair that is due.
-    fn resume(mut saved: SavedPreparation, is_new_disk: bool) -> Result<(Preparation, Option<Vec<String>>)> {
-        let (progress, prelude) = match saved.unfinished() {
-            _ if is_new_disk => {
-                saved.write(Some(Unfinished::NewDisk(None))).map(|()| (Progress::Due, None))?
-            }
-            None => (Progress::Done, None),
-            Some(Unfinished::NewDisk(restore)) => (Progress::Begun, restore),
-            Some(Unfinished::Repair(command)) => (Progress::Repairing, Some(command)),
-        };
-        Ok((Preparation { progress, saved }, prelude))
-    }
-
-    /// Call it before the store or the command is started, and whenever the store's `prelude` has changed.
-    fn enter(&mut self, progress: Progress, store: &Store) -> Result<()> {
-        self.progress = progress;
-        self.saved.write(match progress {
-            Progress::Due | Progress::Begun => Some(Unfinished::NewDisk(store.prelude.clone())),
-            Progress::Done | Progress::Repairing => store.prelude.clone().map(Unfinished::Repair),
-        })
-    }
-
-    pub fn start(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<Evidence> {
-        if store.prelude.is_none() && (self.progress == Progress::Done || !store.has_init()) {
-            self.enter(Progress::Done, store)?;
-            return store.start(Stage::Store, traps);
-        }
-        if self.progress == Progress::Begun && !store.is_alive() {
-            drop(disk.wipe()?);
-        }
-        if !store.is_alive() {
-            store.may_fail_prelude =
-                self.progress == Progress::Repairing && store.state() == crate::State::Stopped;
-        }
-        self.progress = match self.progress {
-            Progress::Due | Progress::Begun => Progress::Begun,
-            Progress::Done | Progress::Repairing => Progress::Repairing,
-        };
-        let started = store.start(Stage::Init, traps)?;
-        self.advance(store, disk, traps).map(|()| started)
-    }
-
-    /// Starts the store if the `init` command has just succeeded.
-    pub fn advance(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<()> {
-        if store.has_finished_init() {
-            if store.has_unpacked_a_saved_disk() {
-                store.unread_damage.take_list();
-            }
-            disk.flush()?;
-            store.prelude = None;
-            self.enter(Progress::Done, store)?;
-            if let Err(error) = store.start(Stage::Store, traps) {
-                store.fail(format!("{error:#}"));
-            }
-            if store.has_failed_prelude {
-                let (kind, scope) =
-                    (results::DeviationKind::UnfinishedRepair, super::deviations::Scope::Node);
-                super::deviations::record(kind, scope, std::time::Instant::now());
-            }
-        }
-        Ok(())
     }
 }

@@ -45,6 +45,7 @@ mod short_write;
 mod shutdown_marker;
 mod signals;
 mod space;
+mod stack_samples;
 mod store;
 mod supervised;
 mod syncfs;
@@ -89,6 +90,9 @@ pub struct NodeArguments {
     /// Confine an adapter program instead
     #[arg(long)]
     adapter: bool,
+    /// Print the stacks of a node's processes instead
+    #[arg(long)]
+    unwind: bool,
     /// In a simulated node, unpack this saved disk instead, around the rendered files that are named after it
     #[arg(long, num_args = 1.., allow_hyphen_values = true)]
     unpack_disk: Vec<String>,
@@ -98,6 +102,7 @@ pub struct NodeArguments {
 pub fn node_main(arguments: NodeArguments) -> ExitCode {
     let outcome = match arguments {
         NodeArguments { adapter: true, .. } => adapter::run(),
+        NodeArguments { unwind: true, .. } => crate::evidence::unwind().map(|()| ExitCode::SUCCESS),
         NodeArguments { disk_of: Some(_), .. } => crate::daemon::run().map(|()| ExitCode::SUCCESS),
         NodeArguments { unpack_disk, .. } if !unpack_disk.is_empty() && is_shipped() => {
             saved_disk::unpack_and_exit(&unpack_disk).map(|never| match never {})

@@ -21,8 +21,8 @@ use nix::time::{clock_getcpuclockid, clock_gettime};
 use nix::unistd::Pid;
 pub use node_model::processes::describe_names;
 
-use crate::ExitStatus;
 use crate::network::{SocketTable, States};
+use crate::{ExitStatus, wait};
 
 /// The unit of the times in `/proc/PID/stat`, on every architecture that matters.
 const TICK: Duration = Duration::from_millis(10);
@@ -30,6 +30,8 @@ const TICK: Duration = Duration::from_millis(10);
 const PF_EXITING: u32 = 4;
 /// A process's end wakes all its threads. Few sleep again before they leave its memory, as one that has an `io_uring` may.
 const SLEEPERS_OF_A_LIVE_PROCESS: usize = 4;
+/// How long a process that exits may take to release its sockets, as behind the flush of a file on a slow disk.
+const RELEASE_LIMIT: Duration = Duration::from_secs(5);
 /// A state in `/proc/net/tcp`.
 const TCP_LISTEN: &str = "0A";
 
@@ -129,27 +131,41 @@ pub fn open_port(store_port: Option<u16>) -> Result<Option<u16>> {
 
 /// As [`open_port`], for a port that no process of the node holds, so that no fault reaches its server.
 pub fn foreign_port(store_port: Option<u16>) -> Result<Option<u16>> {
-    let mut suspects = servers(store_port)?;
+    let (mut suspects, mut whole_searches) = (servers(store_port)?, 0);
     // A socket may be missed while it passes from one process to another, or may have been closed since.
-    for _ in 0..3 {
-        if suspects.is_empty() {
-            break;
+    wait::within(RELEASE_LIMIT, || {
+        if !suspects.is_empty() {
+            whole_searches += u32::from(clear_held(&mut suspects)?);
         }
+        if !suspects.is_empty() {
+            let still = servers(store_port)?;
+            suspects.retain(|suspect| still.contains(suspect));
+        }
+        Ok(suspects.is_empty() || whole_searches == 3)
+    })?;
+    Ok(suspects.first().map(|listener| listener.port))
+}
+
+/// Removes the `suspects` that a process of the node holds, or may hold without init being allowed to see that.
+///
+/// Returns whether every process still showed its descriptors. One that exits loses those before Linux releases their sockets.
+fn clear_held(suspects: &mut Vec<Listener>) -> Result<bool> {
+    let mut is_whole = true;
+    for process in list_processes()? {
         // A server opens its listeners before its thousands of connections, so the search usually ends soon.
-        for file in list_processes()?.iter().flat_map(Process::open_files) {
+        for file in process.open_files() {
             match file {
                 Ok(file) => suspects.retain(|suspect| suspect.file() != file),
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => suspects.clear(),
                 Err(_) => {}
             }
             if suspects.is_empty() {
-                return Ok(None);
+                return Ok(true);
             }
         }
-        let still = servers(store_port)?;
-        suspects.retain(|suspect| still.contains(suspect));
+        is_whole &= process.open_files().next().is_some_and(|file| file.is_ok());
     }
-    Ok(suspects.first().map(|listener| listener.port))
+    Ok(is_whole)
 }
 
 /// The process that listens on `port`, and the inodes of all the sockets that listen there. Of a server and the workers

@@ -9,16 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use node_model::preparation::{Preparation, Unfinished};
 
 const FILE: &str = "preparation";
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub enum Unfinished {
-    /// The disk needs the plan's `init`, or this restore in its place.
-    NewDisk(Option<Vec<String>>),
-    Repair(Vec<String>),
-}
 
 pub struct SavedPreparation {
     file: Option<File>,
@@ -41,11 +34,16 @@ impl SavedPreparation {
         })
     }
 
-    pub fn unfinished(&self) -> Option<Unfinished> {
-        self.unfinished.clone()
+    /// Continues from where the node's last incarnation stopped.
+    pub fn resume(&mut self, is_new_disk: bool) -> Result<Preparation> {
+        let preparation =
+            if is_new_disk { Preparation::default() } else { Preparation::resume(self.unfinished.clone()) };
+        self.write(&preparation).map(|()| preparation)
     }
 
-    pub fn write(&mut self, unfinished: Option<Unfinished>) -> Result<()> {
+    /// Call it whenever the preparation has changed, and before anything is started.
+    pub fn write(&mut self, preparation: &Preparation) -> Result<()> {
+        let unfinished = preparation.unfinished();
         if let Some(file) = self.file.as_ref().filter(|_| unfinished != self.unfinished) {
             let line = serde_json::to_string(&unfinished)? + "\n";
             file.write_all_at(line.as_bytes(), 0).context("cannot note what the disk still needs")?;

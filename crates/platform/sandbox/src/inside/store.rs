@@ -19,6 +19,8 @@ use nix::unistd::Pid;
 use node_model::exits::Exits;
 use node_model::io_errors::IoErrors;
 use node_model::orphans::{Orphans, StopRequest};
+use node_model::preparation::Preparation;
+use node_model::processes::evidence_of_kill;
 use results::{DeviationKind, EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
 use super::command::{self, SideCommand};
@@ -41,16 +43,13 @@ use super::unread_damage::UnreadDamage;
 use super::{deviations, image, launch, processes, tracer};
 use crate::channel::Observation;
 use crate::daemon::protocol::{Command, SlowedSyncs};
-use crate::{Circumstance, Evidence, Exit, ExitStatus, NodeSpec, Program, State, Status, UNPACK_DISK, wait};
+use crate::{Evidence, Exit, ExitStatus, NodeSpec, Program, State, Status, UNPACK_DISK, wait};
 
 pub struct Store {
     program: Program,
     /// The index of the build whose image the next start uses, if that may not be the one in place.
     next_image: Option<usize>,
-    /// A restore or a repair, which takes the place of `init` until it has succeeded.
-    pub prelude: Option<Vec<String>>,
-    /// Whether the `prelude` is a repair that has been interrupted. Its work may be done, and a repetition may then fail.
-    pub may_fail_prelude: bool,
+    pub preparation: Preparation,
     pub has_failed_prelude: bool,
     /// The last command that was started beside the store.
     pub side_command: Option<SideCommand>,
@@ -64,8 +63,6 @@ pub struct Store {
     run_state: RunState,
     /// What is left of a store whose first process has stopped at SIGTERM. The store runs until these have ended.
     orphans: Option<Orphans>,
-    /// What the node's first process runs, or last ran.
-    stage: Stage,
     /// Set once that process has been sent SIGTERM.
     stop_request: Option<StopRequest>,
     outside_signals: OutsideSignals,
@@ -84,13 +81,6 @@ pub struct Store {
     booted_at: Instant,
     /// The CPU time of init's children before the store first started.
     setup_cpu: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stage {
-    /// The command that prepares a new disk, or repairs an old one.
-    Init,
-    Store,
 }
 
 enum RunState {
@@ -118,8 +108,7 @@ impl Store {
         Ok(Store {
             program: node.program,
             next_image: None,
-            prelude: None,
-            may_fail_prelude: false,
+            preparation: Preparation::default(),
             has_failed_prelude: false,
             side_command: None,
             unread_damage: UnreadDamage::new(false),
@@ -130,7 +119,6 @@ impl Store {
             supervised: SupervisedServer::new(node.port)?,
             run_state: RunState::Stopped,
             orphans: None,
-            stage: Stage::Store,
             stop_request: None,
             outside_signals,
             has_stopped: false,
@@ -205,7 +193,8 @@ impl Store {
 
     /// Call it when the init command has finished.
     pub fn has_unpacked_a_saved_disk(&self) -> bool {
-        self.prelude.is_none() && self.program.init.first().is_some_and(|name| name == UNPACK_DISK)
+        self.preparation.prelude().is_none()
+            && self.program.init.first().is_some_and(|name| name == UNPACK_DISK)
     }
 
     pub fn is_alive(&self) -> bool {
@@ -288,25 +277,22 @@ impl Store {
         Ok(processes::list_processes()?.into_iter().filter(is_stopped).map(|process| process.pid).collect())
     }
 
-    /// Starts the store, and returns once its program has been loaded, so that a load failure is an error
-    /// here.
-    pub fn start(&mut self, stage: Stage, traps: &mut Traps) -> Result<Evidence> {
-        if self.main_process().is_some() {
-            return self.probe_running();
-        }
+    /// Starts what the preparation has come to, and returns once its program has been loaded, so that a load failure is an
+    /// error here. The store must be dead.
+    pub fn start(&mut self, traps: &mut Traps) -> Result<Evidence> {
         self.take_io_error()?;
         let (mut complaints, mut complain) = io::pipe()?;
         let error_pipe = complain.as_raw_fd();
         let handover = traps.handover(self.supervised.needs_tracing())?;
         self.outside_signals.reset();
         self.unread_damage.watch();
-        (self.stage, self.stop_request, self.has_had_server) = (stage, None, false);
-        let prelude = self.prelude.as_ref().filter(|_| stage == Stage::Init);
-        let program = match stage {
-            Stage::Init => {
+        (self.stop_request, self.has_had_server) = (None, false);
+        let prelude = self.preparation.prelude();
+        let program = match self.preparation.is_done() {
+            true => &self.program,
+            false => {
                 &Program { command: prelude.unwrap_or(&self.program.init).clone(), ..self.program.clone() }
             }
-            Stage::Store => &self.program,
         };
         let become_store = || -> Result<Infallible> {
             self.freezer.fit()?;
@@ -330,13 +316,7 @@ impl Store {
             self.stop()?;
             return Err(anyhow!(error_text));
         }
-        match (stage, &self.prelude) {
-            (Stage::Store, _) => log::note("started the store"),
-            (Stage::Init, None) => log::note("started the init command"),
-            (Stage::Init, Some(command)) => {
-                log::note(format_args!("started the command `{:.200}`", command.join(" ")))
-            }
-        }
+        log::note(format_args!("started {}", self.preparation.describe()));
         self.reap(traps)?;
         let running = self.probe_running()?;
         Ok(if self.is_killed_by_disk() {
@@ -348,21 +328,11 @@ impl Store {
 
     pub fn kill(&mut self) -> Result<Evidence> {
         let (victims, began) = (processes::list_names()?, Instant::now());
-        let already = self.main_process().is_none().then(|| self.state().describe());
+        let already = self.main_process().is_none().then(|| self.state());
         self.stop_as_fault()?;
         log::note("killed the store");
         let (took, dead) = (began.elapsed(), self.probe_dead()?);
-        Ok(match already {
-            Some(state) => Evidence::unconfirmed(format!("there was nothing to kill: {state}"))
-                .with(Circumstance::NothingToKill),
-            None if !dead.confirmed => dead,
-            None if victims.is_empty() => Evidence::confirmed(format!("killed at once; {}", dead.detail)),
-            None => Evidence::confirmed(format!(
-                "{} reaped in {took:.1?}; {}",
-                processes::describe_names(victims),
-                dead.detail
-            )),
-        })
+        Ok(evidence_of_kill(already, victims, &format!("reaped in {took:.1?}"), dead))
     }
 
     pub fn terminate(&mut self, traps: &mut Traps) -> Result<Evidence> {
@@ -439,7 +409,7 @@ impl Store {
         let status = self.dumps().restore(end.pid, end.exit_status());
         let is_planned = status.is_sigkill()
             || (self.stop_request.is_some() && status.is_orderly())
-            || self.completes_init(&status);
+            || self.preparation.is_completed_by(&status);
         if is_planned {
             return;
         }
@@ -546,7 +516,7 @@ impl Store {
                 }
                 return Ok(());
             }
-            if self.completes_init(&status) {
+            if self.preparation.is_completed_by(&status) {
                 self.has_failed_prelude = status != ExitStatus::Code(0);
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
@@ -656,7 +626,7 @@ impl Store {
     /// The first process, unless the disk has killed the store.
     fn supervisor(&self) -> Option<Pid> {
         let RunState::Running(pid) = self.run_state else { return None };
-        (self.stage == Stage::Store && !self.is_killed_by_disk()).then_some(pid)
+        (self.preparation.is_done() && !self.is_killed_by_disk()).then_some(pid)
     }
 
     fn note_servers_exit(&mut self) -> Result<()> {
@@ -700,17 +670,12 @@ impl Store {
         Ok(())
     }
 
-    fn completes_init(&self, status: &ExitStatus) -> bool {
-        self.stage == Stage::Init
-            && matches!(status, ExitStatus::Code(code) if *code == 0 || self.may_fail_prelude)
-    }
-
     fn end_unplanned(&mut self, first_process: Pid, status: ExitStatus) -> Result<()> {
         let exit = self.exit(StoreProcess::Command, first_process, status.clone())?;
         let id = exit_id(self.exits.note(Exits::note_end, exit));
         self.stop()?;
         let how =
-            format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
+            format!("{status}{}", if self.preparation.is_done() { "" } else { " from its init command" });
         log::note(format_args!("{EXIT_LOG_LINE}, with {how} {id}"));
         self.run_state = RunState::Exited(how);
         Ok(())
@@ -738,10 +703,10 @@ impl Store {
         let processes = processes::list_processes()?;
         Ok(match self.run_state {
             RunState::Running(pid) if !processes.iter().any(|it| it.pid == pid || self.orphans.is_some()) => {
-                match self.stage {
+                match self.preparation.is_done() {
                     // An init command is meant to end, and its exit status is checked when it is reaped.
-                    Stage::Init => Evidence::confirmed("the node's init command has just ended"),
-                    Stage::Store => Evidence::unconfirmed("the store has just ended by itself"),
+                    false => Evidence::confirmed("the node's init command has just ended"),
+                    true => Evidence::unconfirmed("the store has just ended by itself"),
                 }
             }
             RunState::Running(_) if self.is_stopped(&processes)? => {

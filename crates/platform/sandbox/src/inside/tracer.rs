@@ -94,6 +94,20 @@ fn seize_all(threads: impl Fn() -> Vec<Pid>, tracer: &mut Tracer) {
     wake_init();
 }
 
+/// Stops tracing every thread that is not blocked in the kernel. A signal may then interrupt a call that Linux would not.
+pub fn release_all(tracer: &mut Tracer) -> anyhow::Result<()> {
+    let threads = processes::list_processes()?.into_iter().flat_map(|process| process.threads);
+    for thread in threads.filter(|thread| thread.tracer == Some(Pid::this())) {
+        if let Ok(mut tracee) = super::tracee::Tracee::seize(thread.id, tracer) {
+            tracee.let_go();
+            tracee.stops_soon().ok();
+        }
+    }
+    // A survey would trace them again.
+    tracer.next_survey = None;
+    Ok(())
+}
+
 /// Lets their parents reap the traced processes that have ended.
 ///
 /// A process that is killed in a stop may reach the stop at its exit just before init resumes it, and so end while traced.

@@ -25,7 +25,7 @@ pub fn probe_rules(network: &Mutex<Network>, rules: &[Rule], lost: &BTreeSet<Nod
     };
     let is_lost = |end: &Endpoint| matches!(end, Endpoint::Node(node) if lost.contains(node));
     paths.retain(|(here, there, _)| !is_lost(here) && !is_lost(there));
-    let mut evidence = match survey::survey(&mut echo.lock_probes(), paths, rules) {
+    let mut evidence = match survey::survey(&mut echo.lock_probes(), paths, rules, sample::is_brief(nodes)) {
         Ok(pairs) => node_model::survey::assess(&pairs),
         Err(RulesChanged) => Evidence::unconfirmed("the rules were changed during the probe"),
     };

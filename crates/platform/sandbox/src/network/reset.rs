@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use history::count;
+use node_model::resets::ResetSchedule;
 
 use super::outage::Connection;
 use super::sockets::{Socket, SocketTable, States};
@@ -23,10 +24,7 @@ const CANARY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Acts on the network namespace of the thread that calls it.
 #[derive(Default)]
 pub struct Resetter {
-    /// The fault in force, and when it next resets connections.
-    repeating: Option<(Resets, Instant)>,
-    /// How many of the store's own connections were aborted since the fault was last injected.
-    aborted: u64,
+    pub schedule: ResetSchedule,
 }
 
 impl Resetter {
@@ -35,7 +33,7 @@ impl Resetter {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let mut canary = TcpStream::connect(listener.local_addr()?)?;
         let _accepted = listener.accept()?;
-        self.aborted = 0;
+        self.schedule.begin();
         let survivors =
             self.reset(resets, Some((listener.local_addr()?.port(), canary.local_addr()?.port())))?;
 
@@ -49,30 +47,16 @@ impl Resetter {
         })
     }
 
-    pub fn stop(&mut self) -> Evidence {
-        self.repeating = None;
-        Evidence::confirmed("no more connections are reset")
-    }
-
-    /// Whether the store has lost any connection.
-    pub fn probe(&self) -> Evidence {
-        Evidence::new(self.aborted > 0, format!("the store lost {}", count(self.aborted, "connection")))
-    }
-
-    pub fn next_reset(&self) -> Option<Instant> {
-        self.repeating.map(|(_, due)| due)
-    }
-
     pub fn reset_if_due(&mut self) -> Result<()> {
-        let due = self.repeating.take_if(|(_, due)| *due <= Instant::now());
-        due.map_or(Ok(()), |(resets, _)| self.reset(resets, None).map(drop))
+        let due = self.schedule.take_due(Instant::now());
+        due.map_or(Ok(()), |resets| self.reset(resets, None).map(drop))
     }
 
     /// Resets the chosen connections, and the socket with the local and remote ports `canary`. Returns how
     /// many sockets survived.
     fn reset(&mut self, resets: Resets, canary: Option<(u16, u16)>) -> Result<u64> {
         let mut table = SocketTable::open()?;
-        let mut survivors = 0;
+        let (mut survivors, mut aborted) = (0, 0);
         for socket in table.list(States::Established)? {
             let is_victim = socket.peer().is_some_and(|peer| match peer {
                 Endpoint::Node(_) => resets.of_nodes,
@@ -81,10 +65,10 @@ impl Resetter {
             if (is_victim || Some(socket.ports()) == canary) && table.abort(&socket)? {
                 let survived = table.has(&socket);
                 survivors += u64::from(survived);
-                self.aborted += u64::from(is_victim && !survived);
+                aborted += u64::from(is_victim && !survived);
             }
         }
-        self.repeating = Instant::now().checked_add(resets.every).map(|due| (resets, due));
+        self.schedule.note_round(resets, aborted, Instant::now());
         Ok(survivors)
     }
 }

@@ -16,6 +16,8 @@ use crate::{Party, Rule};
 
 /// All pairs of this many nodes take about 40 ms.
 const MAX_UNSAMPLED_NODES: u16 = 32;
+/// With more nodes than this, a survey of all pairs is [brief](super::survey).
+const MAX_NODES_WITH_FULL_BURSTS: u16 = 8;
 /// In a large cluster, each endpoint sends heartbeats to this many nodes of any machine.
 const HEARTBEAT_TARGETS: u16 = 3;
 
@@ -24,6 +26,10 @@ pub type Path = (Endpoint, Endpoint, Leg);
 
 pub fn is_sampled(nodes: u16) -> bool {
     nodes > MAX_UNSAMPLED_NODES
+}
+
+pub fn is_brief(nodes: u16) -> bool {
+    nodes > MAX_NODES_WITH_FULL_BURSTS && !is_sampled(nodes)
 }
 
 /// A node's pairs are tested where it sends from, and a client's in both directions where it is.

@@ -3,6 +3,9 @@
 //! Loss is never inferred from a timeout, which would be either slow or wrong on a busy machine. A burst is
 //! followed down the same path by an exempt datagram, and is over when that returns. On a link of limited bandwidth one
 //! burst is a train of large datagrams, which must hold that last one up.
+//!
+//! Most pairs of a large cluster have no fault. A *brief* survey first sends each of those one datagram, whose answer is
+//! enough. That takes two packets where a burst takes eight.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::{Deref, DerefMut};
@@ -36,6 +39,8 @@ struct Pair {
     leg: Leg,
     samples: u32,
     unsent: u32,
+    /// Whether its next burst is one datagram, which no exempt one follows unless it goes unanswered.
+    is_brief: bool,
 }
 
 /// A client that is removed meanwhile, as when its driver dies, is left out.
@@ -43,16 +48,21 @@ pub fn survey(
     echo: &mut ProbeGuard,
     paths: Vec<Path>,
     rules: &[Rule],
+    is_brief: bool,
 ) -> Result<Vec<Measured>, RulesChanged> {
     let mut pairs = Vec::from_iter(paths.into_iter().map(|path| Pair::new(path, rules)));
     share_out_lossy_samples(&mut pairs);
     add_trains(&mut pairs);
+    for pair in pairs.iter_mut().filter(|pair| is_brief && pair.is_plain()) {
+        (pair.unsent, pair.is_brief) = (1, true);
+    }
 
     for _ in 1..TRIES {
         send_all(echo, &mut pairs)?;
         for pair in pairs.iter_mut().filter(|pair| pair.dropped_for_no_reason() && pair.round_trip.is_some())
         {
             (pair.sent, pair.arrived, pair.unsent, pair.round_trip) = (0, 0, pair.samples, None);
+            pair.is_brief = false;
         }
     }
     send_all(echo, &mut pairs)?;
@@ -77,7 +87,17 @@ impl DerefMut for Pair {
 impl Pair {
     fn new((here, there, leg): Path, rules: &[Rule]) -> Pair {
         let (from, to) = if leg == Leg::Homeward { (there, here) } else { (here, there) };
-        Pair { measured: Measured::new(from, to, rules), leg, samples: SAMPLES, unsent: SAMPLES }
+        Pair {
+            measured: Measured::new(from, to, rules),
+            leg,
+            samples: SAMPLES,
+            unsent: SAMPLES,
+            is_brief: false,
+        }
+    }
+
+    fn is_plain(&self) -> bool {
+        !self.effect.has_fault() && self.delay.is_zero() && self.train_time.is_zero()
     }
 
     fn local_and_remote(&self) -> (Endpoint, Endpoint) {
@@ -153,7 +173,9 @@ fn send_wave(echo: &mut ProbeGuard, wave: &mut [&mut Pair]) -> Result<bool, Rule
         let burst = pair.burst();
         open.insert(token, Instant::now());
         (0..burst).for_each(|_| pair.ask(echo, pair.leg, token));
-        pair.ask(echo, Leg::Neither, token);
+        if !pair.is_brief {
+            pair.ask(echo, Leg::Neither, token);
+        }
         pair.sent += burst;
         pair.unsent -= burst;
     }
@@ -172,9 +194,10 @@ fn send_wave(echo: &mut ProbeGuard, wave: &mut [&mut Pair]) -> Result<bool, Rule
         else {
             continue;
         };
-        if answer.leg != Leg::Neither {
-            pair.arrived += 1;
-        } else if let Some(began) = open.remove(&answer.token) {
+        pair.arrived += u32::from(answer.leg != Leg::Neither);
+        if (pair.is_brief || answer.leg == Leg::Neither)
+            && let Some(began) = open.remove(&answer.token)
+        {
             let took = answer.at - began;
             pair.round_trip = Some(pair.round_trip.map_or(took, |best| best.min(took)));
         }

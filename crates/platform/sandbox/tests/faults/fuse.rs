@@ -29,7 +29,6 @@ pub fn fuse(persistence: Persistence) -> Disk {
         survival: Survival::PartialOrZeros,
         sync_latency,
         eviction: sandbox::Eviction::All,
-        speed: 1,
     })
 }
 

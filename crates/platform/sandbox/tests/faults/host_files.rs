@@ -62,7 +62,6 @@ fn as_root_a_kept_disk_is_never_used_as_another_kind() {
         survival,
         sync_latency,
         eviction: sandbox::Eviction::All,
-        speed: 1,
     });
     let folder = tempfile::tempdir().unwrap();
     let node = |disk| NodeSpec { disk, persistent: Some(folder.path().join("n1")), ..script(IDLE) };

@@ -1,4 +1,4 @@
-//! The probes of a cluster that has too many pairs to try them all.
+//! The probes of a cluster that has too many pairs to send each a burst, or to try them all.
 
 use history::NodeId;
 use sandbox::{ClientId, Effect, HoldScope, Party, Rule};
@@ -37,4 +37,16 @@ fn sampled_probes_confirm_each_effect_and_find_one_node_that_escapes_it() {
     within(&rig.network_of(N1), || shell(&format!("nft '{rule}'")));
     rig.sandbox.set_network(&[]).unwrap();
     assert_refuted(probe(&[]), "no rule for it: n2→n1");
+}
+
+#[test]
+fn a_brief_probe_tries_every_pair_and_finds_one_that_drops_packets_with_no_rule() {
+    let rig = Rig::running(9, script(IDLE));
+    let (nodes, probe) = (rig.sandbox.nodes(), |rules: &[Rule]| rig.sandbox.probe_network(rules).unwrap());
+    let rules = split(&nodes[7..8], &nodes[8..]);
+    enforce(&[&rig], &rules);
+    let seen = probe(&rules).detail;
+    assert!(seen.contains("70 pairs answered and 2 were silent"), "{seen}");
+    assert_refuted(probe(&[]), "no rule for it: n8→n9, n9→n8");
+    assert_refuted(probe(&[rules, split(&[N1], &[N2])].concat()), "crossed the cut: n1→n2, n2→n1");
 }

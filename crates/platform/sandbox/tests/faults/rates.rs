@@ -3,33 +3,29 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use sandbox::{Action, ClockSpeed, Condition, NodeSpec};
+use sandbox::{Action, Condition, NodeSpec};
 use tempfile::TempDir;
 
 use crate::rig::*;
 
 /// What each of rates.c's waits asks for.
-pub const WAIT_MILLIS: i64 = 120;
+const WAIT_MILLIS: i64 = 120;
 
 fn variable(store: &str) -> NodeSpec {
     NodeSpec { variable_clock_rate: true, ..script(store) }
 }
 
 fn running_the_program() -> (Rig, TempDir) {
-    running_at(include_str!("rates.c"), None)
-}
-
-pub fn running_at(source: &str, speed: Option<ClockSpeed>) -> (Rig, TempDir) {
     let folder = open_folder();
-    fs::write(folder.path().join("rates.c"), source).unwrap();
+    fs::write(folder.path().join("rates.c"), include_str!("rates.c")).unwrap();
     shell(&format!("cd {}; cc -pthread -static -o rates rates.c", folder.path().display()));
-    let mut node = NodeSpec { speed, ..variable("exec /files/rates") };
+    let mut node = variable("exec /files/rates");
     node.program.shipped.insert("rates".into(), folder.path().join("rates"));
     (Rig::running(1, node), folder)
 }
 
 /// For each wait that began after this call: its name, and the milliseconds that it took by the node's clock and in truth.
-pub fn fresh_waits(rig: &Rig) -> Vec<(String, i64, i64)> {
+fn fresh_waits(rig: &Rig) -> Vec<(String, i64, i64)> {
     let lines = rig.await_lines(N1, rig.output(N1).len() + 2);
     let parse = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
         [name, seen, real] => (name.to_owned(), seen.parse().unwrap(), real.parse().unwrap()),

@@ -183,7 +183,6 @@ pub fn script(script: &str) -> NodeSpec {
         persistent: None,
         settable_clock: false,
         variable_clock_rate: false,
-        speed: None,
         port: None,
         limits: Default::default(),
     }

@@ -75,7 +75,6 @@ impl<'a> LocalStore<'a> {
                 persistent: None,
                 settable_clock: false,
                 variable_clock_rate: false,
-                speed: None,
                 port: None,
                 limits: Default::default(),
             })?;

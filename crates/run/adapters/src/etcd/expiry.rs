@@ -58,7 +58,6 @@ impl Member {
 
     /// A new lease's id, unless etcd made it longer than `ttl`.
     pub(super) async fn grant_exactly(&self, ttl: Duration) -> Result<Result<i64, Unsupported>, Failure> {
-        // A plan's `ttl` is whole seconds, but for the rounding of a run at speed.
         let asked = ttl.as_secs_f64().round() as i64;
         let granted = self.call(Grant { seconds: asked, id: 0 }).await?;
         let seconds = granted.seconds;

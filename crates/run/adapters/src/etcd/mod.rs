@@ -24,6 +24,7 @@ use plan::EtcdReads;
 use tokio::net::TcpStream;
 
 use self::expiry::ExtendedLeases;
+use crate::unfinished_frames::{HTTP2, watched};
 use crate::{
     Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, broken_frames, eventual,
     weak_reads,
@@ -53,7 +54,7 @@ impl Etcd {
     async fn dial(&self, node: NodeId) -> anyhow::Result<Member> {
         let socket = TcpStream::connect(self.target.address(node)).await?.into_std()?;
         socket.set_nodelay(true)?;
-        let client = etcd::Client::over(TcpStream::from_std(socket.try_clone()?)?).await?;
+        let client = etcd::Client::over(watched(TcpStream::from_std(socket.try_clone()?)?, HTTP2)).await?;
         Ok(Member {
             client,
             socket,

@@ -96,21 +96,34 @@ impl Drop for Connection {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::{Receiver, channel};
+    use std::thread;
+
     use kafka_protocol::messages::{MetadataRequest, MetadataResponse};
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::AdapterFailure;
 
     /// A process has one place to report to.
     static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
+    /// Other modules' tests report there too, from their own threads.
+    fn own_reports() -> Receiver<AdapterFailure> {
+        let (own, (report, reports)) = (thread::current().id(), channel());
+        broken_frames::report_to(Box::new(move |failure| {
+            if thread::current().id() == own {
+                report.send(failure).ok();
+            }
+        }));
+        reports
+    }
+
     #[tokio::test]
     async fn a_whole_response_in_a_longer_frame_is_reported_and_no_prefix_of_one_is() {
         let _alone = ONE_AT_A_TIME.lock().await;
-        let (broker, (report, reports)) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), std::sync::mpsc::channel());
-        broken_frames::report_to(Box::new(move |failure| drop(report.send(failure))));
+        let (broker, reports) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), own_reports());
         let (request, mut response) = (MetadataRequest::default(), BytesMut::new());
         let (header, version) = (ResponseHeader::default().with_correlation_id(1), request.version());
         header.encode(&mut response, MetadataResponse::header_version(version)).unwrap();
@@ -148,9 +161,7 @@ mod tests {
     #[tokio::test]
     async fn bytes_on_an_idle_connection_are_reported() {
         let _alone = ONE_AT_A_TIME.lock().await;
-        let (broker, (report, reports)) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), std::sync::mpsc::channel());
-        broken_frames::report_to(Box::new(move |failure| drop(report.send(failure))));
+        let (broker, reports) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), own_reports());
         let connection = Connection::open(broker.local_addr().unwrap()).await.unwrap();
         broker.accept().await.unwrap().0.write_all(b"abc").await.unwrap();
         connection.frames.get_ref().readable().await.unwrap();

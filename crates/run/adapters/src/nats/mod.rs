@@ -14,6 +14,7 @@ mod queue;
 mod replicas;
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -29,6 +30,7 @@ use bytes::Bytes;
 use history::NodeId;
 use serde::de::DeserializeOwned;
 
+use crate::unfinished_frames::{NATS, Relay};
 use crate::{Failure, Shard, Target};
 
 pub use bucket::NatsKv;
@@ -42,15 +44,16 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 struct Server {
     client: async_nats::Client,
+    _relay: Arc<Relay>,
 }
 
 impl Server {
     async fn dial(target: &Target, node: NodeId) -> anyhow::Result<Server> {
-        // The library can't be told never to reconnect, so a client that has lost its connection
-        // says that it is closed, and is dropped before anything could be buffered in it.
+        let relay = Relay::to(target.address(node), NATS).await?;
+        // The library can't be told never to reconnect. Its one attempt fails at the relay.
         let options =
             ConnectOptions::new().ignore_discovered_servers().max_reconnects(1).request_timeout(None);
-        Ok(Server { client: options.connect(target.address(node).to_string()).await? })
+        Ok(Server { client: options.connect(relay.address.to_string()).await?, _relay: Arc::new(relay) })
     }
 
     fn is_open(&self) -> bool {

@@ -35,7 +35,7 @@ impl Server {
             ack_policy: AckPolicy::None,
             num_replicas: 1,
             memory_storage: true,
-            inactive_threshold: IDLE_LIMIT * target.speed,
+            inactive_threshold: IDLE_LIMIT,
             ..selection
         };
         let create = || jetstream.create_consumer_on_stream(config.clone(), stream);

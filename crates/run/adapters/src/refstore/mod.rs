@@ -1,7 +1,7 @@
 //! The reference store, as `tests/refstore/README.md` describes it.
 //!
 //! Every benchmark of the tester runs through this client, so it is a bare socket: one write and
-//! one read for each request, with no task or channel in between. With `multiplex`, clients [share one](multiplex).
+//! one read for each request, with no task or channel in between. Under a heavy load, clients [share one](multiplex).
 //!
 //! The store documents the errors in [`REFUSALS`] as having had no effect.
 
@@ -16,6 +16,7 @@ pub(crate) mod transport;
 mod watch;
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -25,6 +26,7 @@ use history::{GroupCall, GroupModel, GroupReply, Model, NodeId, Revisions};
 use parking_lot::Mutex;
 use plan::{ADD_MEMBER, REMOVE_MEMBER};
 use redis_protocol::resp2::types::BytesFrame as Frame;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use self::multiplex::Links;
 use self::transport::Transport;
@@ -34,22 +36,43 @@ use crate::{
 
 const REFUSALS: [&str; 4] = ["NOTLEADER", "ABORTED", "BUSY", "ERR"];
 const REVISED: &[u8] = b"REVISED";
+/// Unless the plan says otherwise, a driver with so many workers shares its connections.
+const MIN_WORKERS_TO_SHARE: u32 = 128;
 
 pub struct Refstore {
     target: Target,
     /// Every driver surveys every node six times a second, and connecting costs far more than asking.
     surveyed: Mutex<HashMap<NodeId, Connection>>,
-    /// `None` if each client has a socket of its own.
-    links: Option<Links>,
+    /// Whether clients use the `links`. If that depends on the store, the first node to answer decides it.
+    shares: OnceLock<bool>,
+    links: Links,
 }
 
 impl Refstore {
-    pub fn new(target: Target, multiplex: bool) -> Refstore {
+    pub fn new(target: Target, multiplex: Option<bool>) -> Refstore {
         // The store keeps a consumer or a watch with its connection, and can't tag a weak read.
         let has_state = matches!(target.model.group(), Some(GroupModel::Log(_) | GroupModel::Watch(_)));
-        let store = Refstore { target, surveyed: Mutex::default(), links: None };
+        let store =
+            Refstore { target, surveyed: Mutex::default(), shares: OnceLock::new(), links: Links::default() };
         let can_share = !has_state && store.prefix().is_none_or(|prefix| prefix == REVISED);
-        Refstore { links: (multiplex && can_share).then(Links::default), ..store }
+        let is_light = store.target.connections_per_node < MIN_WORKERS_TO_SHARE;
+        let shares = if can_share { multiplex.or(is_light.then_some(false)) } else { Some(false) };
+        Refstore { shares: shares.map_or_else(OnceLock::new, OnceLock::from), ..store }
+    }
+
+    /// A store that has `TAGGED` begins its answer with the tag, even if it refuses the request. Any other may refuse the
+    /// command, close the connection, or answer only the plain `PING` that follows.
+    async fn shares_connections(&self, node: NodeId) -> anyhow::Result<bool> {
+        if let Some(&shares) = self.shares.get() {
+            return Ok(shares);
+        }
+        let mut socket = transport::connect(self.target.address(node)).await?;
+        let mut request = Vec::new();
+        transport::encode(&[b"TAGGED", b"0"], &[b"PING"], &mut request);
+        transport::encode(&[], &[b"PING"], &mut request);
+        socket.write_all(&request).await?;
+        let has_tag = socket.read_u8().await.is_ok_and(|first| first == b':');
+        Ok(*self.shares.get_or_init(|| has_tag))
     }
 
     fn prefix(&self) -> Option<&'static [u8]> {
@@ -172,9 +195,9 @@ impl Adapter for Refstore {
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
-        Ok(Box::new(match &self.links {
-            Some(links) => self.over(Transport::Shared(links.to(self.target.address(node)).await?)),
-            None => self.dial(node).await?,
+        Ok(Box::new(match self.shares_connections(node).await? {
+            true => self.over(Transport::Shared(self.links.to(self.target.address(node)).await?)),
+            false => self.dial(node).await?,
         }))
     }
 

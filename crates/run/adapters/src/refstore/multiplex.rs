@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::future::{self, BoxFuture, FutureExt, WeakShared};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -25,13 +26,24 @@ use super::frames::number;
 use super::transport::{connect, decode, encode};
 use crate::{Failure, broken_frames};
 
-/// Well under TCP's shortest retransmission timeout, 200 ms.
-const MAX_SILENCE: Duration = Duration::from_millis(50);
+/// Under TCP's shortest retransmission timeout, 200 ms. If it were much less, a slow node would be slowed further by one new
+/// connection after another.
+const MAX_SILENCE: Duration = Duration::from_millis(150);
+/// The requests of one commit leave within this time.
+const ONE_BURST: Duration = Duration::from_millis(10);
 const READ_SIZE: usize = 16 << 10;
 
-/// The newest link to each node. A link is closed with its last client.
 #[derive(Default)]
-pub struct Links(Mutex<HashMap<SocketAddr, Weak<Link>>>);
+pub struct Links(Mutex<HashMap<SocketAddr, Newest>>);
+
+/// A node's newest link, and the newest attempt to make one. Each ends with its last client.
+#[derive(Default)]
+struct Newest {
+    link: Weak<Link>,
+    attempt: Option<(Instant, WeakShared<Attempt>)>,
+}
+
+type Attempt = BoxFuture<'static, Result<Arc<Link>, String>>;
 
 pub struct Link {
     shared: Arc<Shared>,
@@ -54,21 +66,36 @@ struct State {
 }
 
 impl Links {
-    /// No caller waits for another's attempt to connect, which may have been lost.
+    /// The callers of one burst share an attempt to connect. None waits for an older attempt, which may have been lost.
     pub async fn to(&self, address: SocketAddr) -> anyhow::Result<Arc<Link>> {
-        let newest = || self.0.lock().get(&address)?.upgrade();
+        let newest = || self.0.lock().get(&address)?.link.upgrade();
         if let Some(link) = newest().filter(|link| link.is_open()) {
             return Ok(link);
         }
-        let (reader, writer) = connect(address).await?.into_split();
+        let link = self.attempt(address).await.map_err(anyhow::Error::msg)?;
         match newest() {
-            Some(link) if link.is_open() => return Ok(link),
-            Some(link) => link.shared.state.lock().is_replaced = true,
+            Some(newest) if newest.is_open() || Arc::ptr_eq(&newest, &link) => return Ok(newest),
+            Some(silent) => silent.shared.state.lock().is_replaced = true,
             None => {}
         }
-        let link = Arc::new(Link::over(reader, writer));
-        self.0.lock().insert(address, Arc::downgrade(&link));
+        self.0.lock().entry(address).or_default().link = Arc::downgrade(&link);
         Ok(link)
+    }
+
+    fn attempt(&self, address: SocketAddr) -> future::Shared<Attempt> {
+        let mut nodes = self.0.lock();
+        let last = &mut nodes.entry(address).or_default().attempt;
+        let recent = last.as_ref().filter(|(began, _)| began.elapsed() < ONE_BURST);
+        recent.and_then(|(_, attempt)| attempt.upgrade()).unwrap_or_else(|| {
+            let connecting = async move {
+                let (reader, writer) =
+                    connect(address).await.map_err(|error| format!("{error:#}"))?.into_split();
+                Ok(Arc::new(Link::over(reader, writer)))
+            };
+            let attempt = connecting.boxed().shared();
+            *last = attempt.downgrade().map(|attempt| (Instant::now(), attempt));
+            attempt
+        })
     }
 }
 
@@ -189,6 +216,15 @@ mod tests {
         assert!(!link.is_open());
         store.write_all(b":0\r\n:10\r\n").await.unwrap();
         assert_eq!(hung.await, Ok(Frame::Integer(10)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_callers_of_one_burst_share_an_attempt_to_connect_and_later_ones_do_not() {
+        let (links, address) = (Links::default(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let first = links.attempt(address);
+        assert!(first.ptr_eq(&links.attempt(address)));
+        advance(ONE_BURST).await;
+        assert!(!first.ptr_eq(&links.attempt(address)));
     }
 
     #[tokio::test]

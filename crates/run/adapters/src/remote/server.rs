@@ -59,7 +59,7 @@ pub fn serve(input: OwnedFd, output: impl Write + Send + 'static) -> Result<()> 
     }));
     // A connection that closes wakes the runtime even if no task waits for it, so this learns of each at once.
     let before_sleeping = move || {
-        idle.report_openness(..);
+        idle.report_closings();
         idle.flush();
     };
     let runtime =
@@ -91,12 +91,17 @@ impl Server {
         unsent.clear();
     }
 
-    fn report_openness(&self, ids: impl std::ops::RangeBounds<Id>) {
-        for (&id, Connected { client, is_open }) in self.clients.lock().range_mut(ids) {
-            if client.try_lock().is_ok_and(|mut client| client.is_open() != *is_open) {
-                *is_open = !*is_open;
-                self.send(&FromServer::IsOpen(id, *is_open));
-            }
+    /// A closed socket stays readable, so asking its client again would cost a system call each time.
+    fn report_closings(&self) {
+        for (&id, connected) in self.clients.lock().iter_mut().filter(|(_, it)| it.is_open) {
+            self.report_openness(id, connected);
+        }
+    }
+
+    fn report_openness(&self, id: Id, Connected { client, is_open }: &mut Connected) {
+        if client.try_lock().is_ok_and(|mut client| client.is_open() != *is_open) {
+            *is_open = !*is_open;
+            self.send(&FromServer::IsOpen(id, *is_open));
         }
     }
 
@@ -144,7 +149,7 @@ impl Server {
         let outcome =
             outcome.unwrap_or_else(|_| Err(AdapterFailure::lost_reply("the adapter panicked".into()).into()));
         // The caller may ask this as soon as it has the answer.
-        self.report_openness(client..=client);
+        self.clients.lock().get_mut(&client).into_iter().for_each(|it| self.report_openness(client, it));
         self.send(&FromServer::Progress(id, Progress::Ended(outcome.map_err(Error::from))));
         self.calls.lock().remove(&id);
     }

@@ -340,7 +340,7 @@ impl Archive {
 }
 
 /// A result's facts are saved together with a file of evidence, so an attempt with no evidence was made of a trimmed run.
-fn is_unsealed(attempt: &Manifest) -> bool {
+pub(super) fn is_unsealed(attempt: &Manifest) -> bool {
     attempt.paths().any(|path| is_under(&path, &[history::evidence::FOLDER]))
         && !attempt.paths().any(|path| is_record_manifest(&path))
 }

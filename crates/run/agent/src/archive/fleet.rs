@@ -118,7 +118,7 @@ impl Agents {
     async fn open(&self, machine: &MachineName, name: &RelativePath) -> Result<Transfer> {
         let (team, run, path) = (self.team.clone(), self.run.clone(), name.clone());
         let order = match self.access.credentials.identity()? {
-            Identity::Agent => TransferRequest::Replicate { team, run, path },
+            Identity::Agent | Identity::Operator => TransferRequest::Replicate { team, run, path },
             _ => TransferRequest::Withdraw { run, path },
         };
         self.agent(machine).await?.order(order).await

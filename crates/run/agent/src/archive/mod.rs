@@ -24,6 +24,7 @@ mod keeper;
 mod manifest;
 pub mod origin;
 mod own_hashes;
+mod result;
 mod save;
 #[cfg(test)]
 mod simulation;
@@ -55,6 +56,7 @@ pub(crate) use manifest::{
     MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, Manifest, TooLarge, parse, read_limited,
 };
 pub use own_hashes::hash_record_and_evidence;
+pub(crate) use result::is_needed_for_result;
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";

@@ -26,6 +26,7 @@ use super::folder;
 use super::ownership::{is_part_of_a_disk, move_own};
 use super::{Config, Folders, blocking};
 use crate::SurvivingState;
+use crate::server::folder::Space;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -159,6 +160,8 @@ const ZSTD_LEVEL: i32 = 1;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
     NewestFiles,
+    /// The same, of a store that is not frozen for the copy.
+    NewestFilesInUse,
     WholeOrNothing,
 }
 
@@ -166,8 +169,21 @@ pub enum Extent {
 pub(crate) fn save(sandbox: &Sandbox, node: NodeId, extent: Extent, limit: u64, folder: &Path) -> Result<()> {
     save_archive(node, extent, limit, folder, |limit, out| match extent {
         Extent::NewestFiles => sandbox.snapshot(node, limit, out),
+        Extent::NewestFilesInUse => {
+            // The run still needs room for its record and its result.
+            let share = Space::at(folder)?.free / 4 / sandbox.nodes().len().max(1) as u64;
+            sandbox.copy_files(node, limit.min(share), out)
+        }
         Extent::WholeOrNothing => sandbox.save_disk(node, limit, out),
     })
+}
+
+/// Does nothing if the `run`'s folder has that node's already.
+pub(crate) fn save_stacks(sandbox: &Sandbox, node: NodeId, run: &Path) -> Result<()> {
+    match File::create_new(run.join(results::saved_stacks(node))) {
+        Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+        file => sandbox.write_stacks(node, file?),
+    }
 }
 
 /// Compresses into `folder` the archive that `pack` writes, given its limit, unless the folder has one of that node.
@@ -179,11 +195,12 @@ pub fn save_archive(
     pack: impl FnOnce(u64, &mut zstd::Encoder<'static, File>) -> Result<()>,
 ) -> Result<()> {
     let path = folder.join(plan::disk_archive(node));
-    if limit == 0 && extent == Extent::NewestFiles || path.exists() {
+    // Drawn first, so that a simulated run draws the same numbers whatever the limit.
+    let draft = folder.join(format!(".{node}.{:08x}", rand::random::<u32>()));
+    if limit == 0 && extent != Extent::WholeOrNothing || path.exists() {
         return Ok(());
     }
     fs::create_dir_all(folder)?;
-    let draft = folder.join(format!(".{node}.{:08x}", rand::random::<u32>()));
     let write = || {
         let mut encoder = zstd::Encoder::new(File::create_new(&draft)?, ZSTD_LEVEL)?;
         pack(limit.min(Tester::MAX_KEEP_DISKS.as_u64()), &mut encoder)?;

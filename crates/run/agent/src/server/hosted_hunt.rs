@@ -1,8 +1,10 @@
-//! The hunt to which this machine is lent: its hunter, and a local agent for each of its runs.
+//! The hunt to which this machine is lent: its hunter, and a local agent or a [supervisor](simulation) for each of its runs.
 //!
 //! All that a hunt has here is in one folder of the agent's scratch space, which is deleted when the loan ends, but for
 //! [the runs that may hold a finding](hunt_runs). Only its `runs` folder is open to the team. The nodes' disks, where a store
 //! can make links, lie beside that.
+
+mod simulation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -52,8 +54,10 @@ pub struct HostedHunt {
 #[derive(Default)]
 struct Children {
     hunter: Option<Child>,
-    /// The local agent of each run that has a folder here, by the run's number.
+    /// The local agent or the supervisor of each run that has a folder here, by the run's number.
     clusters: BTreeMap<u64, Child>,
+    /// What else there is of each simulated one.
+    simulations: BTreeMap<u64, simulation::HostedSimulation>,
 }
 
 /// A task that owns a process.
@@ -129,18 +133,25 @@ impl HostedHunt {
                 () = stop.cancelled() => local.stop_within(STOP_GRACE).await,
             }
         };
+        let child = self.add_run(number, host)?;
+        match entry.await {
+            Ok(entry) => Ok(entry),
+            Err(_) => anyhow::bail!(child.stop().await),
+        }
+    }
+
+    fn add_run<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        number: u64,
+        host: impl FnOnce(CancellationToken) -> F,
+    ) -> Result<Child> {
         // A run that has ended keeps its folder until it is counted.
         let most = 2 * self.machine.cores;
         let child = self.with_children(|all| {
             let has_room = all.clusters.len() < most && !all.clusters.contains_key(&number);
             has_room.then(|| all.clusters.entry(number).or_insert(Child::spawn(host)).clone())
         })?;
-        let child =
-            child.with_context(|| format!("this machine has that run already, or its limit of {most}"))?;
-        match entry.await {
-            Ok(entry) => Ok(entry),
-            Err(_) => anyhow::bail!(child.stop().await),
-        }
+        child.with_context(|| format!("this machine has that run already, or its limit of {most}"))
     }
 
     pub async fn cluster_ending(&self, ClusterEnding(number): ClusterEnding) -> Result<Option<String>> {
@@ -157,7 +168,7 @@ impl HostedHunt {
             let (guard, folders) =
                 (self.config.archive_guard(), [self.cluster(number), self.runs().join(number.to_string())]);
             blocking(move || folders.iter().try_for_each(|folder| guard.remove(folder))).await?;
-            self.with_children(|all| all.clusters.remove(&number))?;
+            self.with_children(|all| (all.clusters.remove(&number), all.simulations.remove(&number)))?;
         }
         Ok(())
     }

@@ -288,7 +288,6 @@ impl HostedRun {
             disk,
             settable_clock,
             variable_clock_rate,
-            speed,
             port,
             mut limits,
             keeps_disk,
@@ -319,7 +318,6 @@ impl HostedRun {
             persistent: None,
             settable_clock,
             variable_clock_rate,
-            speed,
             port,
             limits,
         };
@@ -469,6 +467,26 @@ impl HostedRun {
 
     pub async fn save_disk(&self, SaveDisk(node, limit): SaveDisk) -> anyhow::Result<()> {
         self.save_disk_in(results::SAVED_DISKS, node, Extent::NewestFiles, limit).await
+    }
+
+    pub async fn keep_evidence(
+        &self,
+        KeepEvidence(node, limit, with_stacks): KeepEvidence,
+    ) -> anyhow::Result<()> {
+        let run = self.folder.clone();
+        let stacks = async {
+            let save = move |sandbox: &Sandbox| crate::server::disks::save_stacks(sandbox, node, &run);
+            if with_stacks { self.at_sandbox(save).await } else { Ok(()) }
+        };
+        let (stacks, disk) = tokio::join!(
+            stacks,
+            self.save_disk_in(results::SAVED_DISKS, node, Extent::NewestFilesInUse, limit)
+        );
+        stacks.and(disk)
+    }
+
+    pub async fn stop_tracing(&self, StopTracing(node): StopTracing) -> anyhow::Result<()> {
+        self.at_sandbox(move |sandbox| sandbox.stop_tracing(node)).await
     }
 
     pub async fn save_final_disk(&self, SaveFinalDisk(node, limit): SaveFinalDisk) -> anyhow::Result<()> {

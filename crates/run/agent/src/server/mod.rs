@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use coordination::{Machine, Membership};
+use futures::future::LocalBoxFuture;
 use procfs::{Current, Meminfo};
 use rpc::{Identity, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -46,14 +47,18 @@ pub use config::Config;
 pub use findings::may_hold_a_finding;
 pub use folder::Folders;
 pub use health::HealthLimits;
-pub use hosted_run::segment::set_earlier_files_aside;
+pub use hosted_run::segment::{set_earlier_files_aside, set_false_start_aside};
 pub use retention::Retention;
 
 /// How long nodes keep running while their agent can't rejoin the fleet. No run waits that long for them.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30 * 60);
 
 /// Serves until `stop`, and leaves nothing running. After a lost lease it joins again.
-pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+pub fn serve(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, anyhow::Result<()>> {
+    Box::pin(serve_until(config, stop))
+}
+
+async fn serve_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> anyhow::Result<()> {
     anyhow::ensure!(
         config.access.credentials.identity()? == Identity::Agent,
         "these are not an agent's credentials"

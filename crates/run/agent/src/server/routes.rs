@@ -2,7 +2,7 @@
 //!
 //! The team is always taken from the caller's certificate and never from a request, so there is no
 //! way to even name another team's run. Only `DeleteRun` names a team, for the operator's sake, and
-//! the requests with which agents restore an archive.
+//! the requests with which agents restore an archive and the operator reads a result.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ use tokio::fs::File;
 use super::host::Host;
 use super::hosted_run::HostedRun;
 use super::{ArchiveStore, blocking, folder, hunt_runs, reserve, upkeep};
-use crate::archive::MAX_MANIFEST_BYTES;
+use crate::archive::{MAX_MANIFEST_BYTES, is_needed_for_result};
 use crate::hunting::{Borrow, EndLoan, HandIn, ListRuns, TakeShare};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
@@ -110,6 +110,13 @@ fn router(host: &Arc<Host>) -> Router<Host> {
             host.hosted_hunt(&team, &hunt).await?.cluster_ending(it).await
         })
         .for_team(|host, team, hunt, it| async move {
+            host.hosted_hunt(&team, &hunt).await?.open_simulation(it).await
+        })
+        .for_team(|host, team, hunt, it| async move { host.hosted_hunt(&team, &hunt).await?.supervise(it) })
+        .for_team(
+            |host, team, hunt, it| async move { host.hosted_hunt(&team, &hunt).await?.watch_supervisor(it) },
+        )
+        .for_team(|host, team, hunt, it| async move {
             host.hosted_hunt(&team, &hunt).await?.close_cluster(it).await
         })
         .for_team(|host, team, hunt, HandIn(numbers)| async move {
@@ -131,6 +138,8 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.surviving_state(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.date_logs(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.save_disk(request).await })
+        .for_hosted_run(|hosted_run, request| async move { hosted_run.keep_evidence(request).await })
+        .for_hosted_run(|hosted_run, request| async move { hosted_run.stop_tracing(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.save_final_disk(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.export_shared(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.import_shared(request).await })
@@ -212,7 +221,8 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
     };
     let _room = match (&peer, &order) {
         // A team can have any number of agents restore from this one.
-        (Identity::Team(team), _) | (Identity::Agent, TransferRequest::Replicate { team, .. }) => {
+        (Identity::Team(team), _)
+        | (Identity::Agent | Identity::Operator, TransferRequest::Replicate { team, .. }) => {
             Some(host.memory.admit_transfer(team, &order).await?)
         }
         _ => None,
@@ -270,7 +280,10 @@ async fn permit(host: &Host, peer: Identity, order: TransferRequest) -> anyhow::
             Ok(Task::Withdraw(ArchiveStore::name(&peer.into_team()?, &run, &path)))
         }
         TransferRequest::Replicate { team, run, path } => {
-            ensure!(peer == Identity::Agent, "only agents may fetch from each other");
+            ensure!(
+                peer == Identity::Agent || peer == Identity::Operator && is_needed_for_result(&path),
+                "only agents may fetch from each other"
+            );
             Ok(Task::Withdraw(ArchiveStore::name(&team, &run, &path)))
         }
         TransferRequest::GetContent { team, hash } => {

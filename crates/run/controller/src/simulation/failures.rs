@@ -48,6 +48,8 @@ pub enum Scenario {
     UnwatchedCrash,
     /// One batch of final reads keeps its driver busy for over an hour, as a night's topics do.
     LongFinalReads,
+    /// A driver suspects a group, and the nemesis is killed during its settled reads.
+    InterruptedSettling,
     /// A node's machine is cut off with an injection on its way, which arrives only after the episode has ended.
     LateInjection,
     /// etcd has lost a commit of one agent's, which that agent notices only when it next writes.
@@ -208,6 +210,23 @@ impl Injector {
                 self.record.lock().refuses_final_reads = false;
             }
             Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
+            Scenario::InterruptedSettling => {
+                self.await_phase(Phase::Loading).await;
+                let await_reads = async || {
+                    let before = self.record.lock().settled_reads;
+                    while self.record.lock().settled_reads == before {
+                        sleep(Duration::from_millis(10)).await;
+                    }
+                };
+                self.record.lock().has_suspect = true;
+                await_reads().await;
+                sleep(Duration::from_secs(4)).await;
+                self.record.lock().has_suspect = false;
+                let nemesis = self.fleet.oracle.leader(RoleKind::Nemesis).unwrap();
+                self.fleet.end_process(&nemesis, "it was killed");
+                await_reads().await;
+                network.log("the settled reads begin again");
+            }
             Scenario::OneAtATime => {
                 network.state().quality =
                     Quality { slow: 0.002, max_delay: Duration::from_millis(200), lost: 0.0 };

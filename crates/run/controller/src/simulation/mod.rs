@@ -91,9 +91,10 @@ fn draw_plan(rng: &mut ChaCha8Rng, scenario: Scenario) -> Plan {
         (scenario.load_seconds(), if scenario.is_long() { "5s..25s" } else { "200ms..1s" });
     let kinds: Vec<_> = KINDS.choose_multiple(rng, 3).collect();
     let (seed, scheduler) = (rng.random::<u32>(), ["rounds", "search"].choose(rng).unwrap());
+    let model = if scenario == Scenario::InterruptedSettling { "eventual" } else { "register" };
     let text = format!(
         r#"seed = {seed}
-        workload = {{ duration = "{load_seconds}s", rate = 100 }}
+        workload = {{ model = "{model}", duration = "{load_seconds}s", rate = 100 }}
         store = {{ nodes = {NODES}, port = 1, command = ["db"], adapter.kind = "refstore", ready.heal = "20s" }}
         faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "{quiet}" }}"#
     );
@@ -396,6 +397,13 @@ fn a_crash_in_the_final_reads_is_found_although_nothing_could_be_asked_about_it_
 #[test]
 fn no_verdict_comes_before_every_agent_has_looked_for_a_restore_of_etcd() {
     simulate_all(Scenario::UnnoticedRestore, few_seeds(), |outcome| outcome.verdict.is_none());
+}
+
+#[test]
+fn settled_reads_that_the_loss_of_the_nemesis_interrupts_are_repeated() {
+    simulate_all(Scenario::InterruptedSettling, few_seeds(), |outcome| {
+        outcome.log.iter().any(|line| line.contains("the settled reads begin again"))
+    });
 }
 
 #[test]

@@ -37,6 +37,7 @@ impl Effect {
             ConnectionReset => Effect::Resets,
             SlowDisk | DiskError | DiskFull => Effect::FaultyDisk,
             Action => unreachable!("the simulated plans declare no actions"),
+            ThreadStall => unreachable!("these plans are for the real engine"),
         }
     }
 
@@ -56,7 +57,7 @@ impl Effect {
 
     pub fn probed_by(condition: Condition) -> Option<Effect> {
         Some(match condition {
-            Condition::Running | Condition::FullDiskUnnoticed => return None,
+            Condition::Running | Condition::FullDiskUnnoticed | Condition::ThreadStalled => return None,
             Condition::Hold { .. } => Effect::NetworkRules,
             Condition::Dead => Effect::Stopped,
             Condition::CpuStarved => Effect::Starved,
@@ -225,6 +226,7 @@ impl Node {
                 return evidence(!is_alive);
             }
             Action::SetCpuShare { percent } => self.is_starved = *percent < 100,
+            Action::StallThreads { .. } => return evidence(false),
             Action::SetClock(clock) => self.clock = *clock,
             Action::SetClockRate { percent } => self.clock_rate = *percent,
             Action::ResetConnections(resets) => {
@@ -255,6 +257,7 @@ impl Node {
             Condition::Running => self.is_running(),
             Condition::Dead => matches!(self.state, State::Stopped | State::Exited(_)),
             Condition::CpuStarved => self.is_running() && self.is_starved,
+            Condition::ThreadStalled => false,
             Condition::Paused => self.state == State::Paused,
             Condition::Clock(clock) => self.is_running() && self.clock == clock,
             Condition::ClockRate { percent } => self.is_running() && self.clock_rate == percent,

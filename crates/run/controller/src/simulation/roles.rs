@@ -39,6 +39,7 @@ use crate::{RunSpec, fallback, segment_files};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+const SETTLED_READS_TIME: Duration = Duration::from_secs(30);
 const KEYS: u64 = 16;
 const CLOCK_ERROR_NS: i64 = 100_000;
 
@@ -54,6 +55,9 @@ pub struct Record {
     /// For how long the next batch of final reads issues operations before it finishes a key.
     pub final_read_seconds: u64,
     pub refuses_final_reads: bool,
+    /// Whether the drivers suspect a group, and how often one has begun its settled reads.
+    pub has_suspect: bool,
+    pub settled_reads: u32,
     /// How often a driver has replaced its clients.
     pub reconnects: u32,
     pub has_gap: bool,
@@ -146,6 +150,7 @@ impl Process {
             RoleKind::Nemesis => {
                 Box::pin(nemesis::serve_in(
                     &context,
+                    Default::default(),
                     |_, _| Ok(self.clone()),
                     async |router| self.listen(router).await,
                 ))
@@ -397,7 +402,18 @@ impl Driver {
         };
         let router = Router::new(driver.clone())
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
-            .on(|driver, _: driver::Poll| async move { Ok(driver.state.lock().progress.clone()) })
+            .on(|driver, _: driver::Poll| async move {
+                let suspects_a_loss = driver.process.record.lock().has_suspect;
+                Ok(DriverProgress { suspects_a_loss, ..driver.state.lock().progress.clone() })
+            })
+            .on(|_, _: driver::Suspend| async { Ok(0) })
+            .on(|_, _: driver::HangUp| async { Ok(0) })
+            .on(|_, _: driver::Disturbances| async { Ok(()) })
+            .on(|driver, _: driver::ReadSettled| async move {
+                driver.process.record.lock().settled_reads += 1;
+                sleep(SETTLED_READS_TIME).await;
+                Ok(())
+            })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
             .on(|driver, driver::Pacing { is_paused }| async move {
                 driver.pace(is_paused);

@@ -10,6 +10,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use adapters::{Client, Failure, Key, LateReply};
 use clock::Local;
@@ -51,12 +52,16 @@ pub struct Call {
     pub is_pinned: bool,
     /// See [`Pause::abandonment`](crate::availability::pause::Pause::abandonment).
     pub abandonment: CancellationToken,
+    pub timeout: Duration,
 }
 
 pub trait Request: Send {
     /// Whether the call's owner wakes it at its deadline, as [`InFlight`](super::in_flight::InFlight) does. Otherwise it
     /// needs a timer.
     const IS_WOKEN_BY_OWNER: bool;
+
+    /// The call as the record has it.
+    fn recorded(&self) -> history::Call;
 
     /// Sends the request, and gives up at the `deadline`.
     fn send(&mut self, client: &mut dyn Client, deadline: &Deadline) -> impl Future<Output = Outcome> + Send;
@@ -120,6 +125,7 @@ impl Call {
             is_repeatable_write,
             is_pinned,
             abandonment,
+            timeout,
         } = self;
         let ticket = (is_load && is_timed).then(|| context.latency_probes.begins(lane, is_pinned)).flatten();
         let abandonment = match is_load && is_timed {
@@ -128,9 +134,9 @@ impl Call {
         };
         let began = Instant::now();
         if is_repeatable_write {
-            context.waits.lock().write_begins(lane.node, began);
+            context.waits.lock().write_begins(lane.node, began, || request.recorded());
         }
-        let deadline = Deadline { at: began + context.timeout, abandonment };
+        let deadline = Deadline { at: began + timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
                 .is_open()
@@ -174,7 +180,7 @@ impl Call {
         context.recovery_probes.ended(worker, matches!(answer, Answer::Ok(_)));
         if is_repeatable_write {
             // An adapter may give up a little before the driver does.
-            let has_waited = ended_at - began > context.timeout / 2 || deadline.abandonment.is_cancelled();
+            let has_waited = ended_at - began > timeout / 2 || deadline.abandonment.is_cancelled();
             let has_hung = answer == Answer::Unknown && has_waited;
             context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
         }

@@ -6,7 +6,7 @@ use plan::Workload;
 use record::Answer;
 use tokio::time::Instant;
 
-use crate::availability::waits::Retry;
+use crate::availability::waits::{Kind, Retry, Subject};
 use crate::engine::lanes::{Lanes, Permit};
 
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,13 @@ pub struct Job {
     pub chases: bool,
     /// Whether it is [recorded ahead](crate::engine::starts). If so, other jobs may overtake it, and it may never be sent.
     pub can_wait: bool,
+}
+
+impl Job {
+    /// What waits for it, if it is a request of the load.
+    pub fn subject(&self) -> Subject {
+        Subject::of(if self.intent.observes() { Kind::Read } else { Kind::Write }, self.key, 0)
+    }
 }
 
 /// One phase's work: the load, the final reads, or a sweep of the queues.

@@ -1,11 +1,12 @@
 //! The jobs whose starts have been written to the record, and whose requests have not been sent. It does no I/O.
 //!
-//! No job leaves before its start is durable. On the *short path* a job has a worker from the beginning, hurries the next
-//! commit, and leaves as soon as that is done.
+//! No job leaves before its start is durable. On the *short path* a job hurries the next commit, and takes a worker as soon as
+//! that is done. A large driver chooses [a few more](crate::Settings::max_queued) such jobs than it has idle workers, since
+//! others will be free by then.
 //!
-//! A job that [can wait](Job::can_wait) is instead *recorded ahead*: it leaves a fixed lead after it was chosen, and only
-//! then takes a worker. So commits can be rare, and no worker waits for one. Its node may fall silent meanwhile. Then the
-//! job is held, so that the node does not occupy every worker, and is withdrawn if the silence lasts.
+//! A job that [can wait](Job::can_wait) is instead *recorded ahead*: it leaves a fixed lead after it was chosen, so
+//! commits can be rare. Its node may fall silent meanwhile. Then the job is held, so that the node does not occupy every
+//! worker, and is withdrawn if the silence lasts.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -42,9 +42,8 @@ pub struct Worker {
     expect: Vec<u8>,
 }
 
-/// A job that has its worker.
+/// A job that is to take the next idle worker once its start is durable.
 pub struct Assignment {
-    pub worker: Worker,
     pub started: Started,
     /// For a chasing read, with the longest that it may be held.
     pub write_answered: Option<(WriteAnswered, Duration)>,
@@ -52,6 +51,7 @@ pub struct Assignment {
     pub abandonment: CancellationToken,
     /// See [`Source::can_repeat_write`](super::job::Source::can_repeat_write).
     pub is_repeatable_write: bool,
+    pub timeout: Duration,
 }
 
 /// The outcome of a job.
@@ -70,18 +70,22 @@ impl Assignment {
     /// Call it only once the start is durable. Fails only if the record does, and then the driver must stop.
     pub async fn carry_out(
         self,
+        mut worker: Worker,
         context: &Arc<WorkerContext>,
         writer: &Writer,
         lent: Option<Box<dyn Client>>,
     ) -> anyhow::Result<Report> {
         let Assignment {
-            mut worker,
             started: Started { job, id, .. },
             write_answered,
             abandonment,
             is_repeatable_write,
+            timeout,
         } = self;
         worker.prepare_payloads(context.payloads, job.intent, id);
+        if !job.is_final {
+            context.waits.lock().note_sent_call(job.subject(), job.permit.granted, || job.intent.call(id));
+        }
         // The rare steps are boxed, since their timers would double the size of every operation's state.
         if write_answered.is_some() || job.permit.is_probe {
             Box::pin(context.delay(&job, id, write_answered)).await;
@@ -98,6 +102,7 @@ impl Assignment {
             is_repeatable_write,
             is_pinned: false,
             abandonment,
+            timeout,
         };
         let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
         let mut request =
@@ -127,6 +132,10 @@ struct JobRequest<'a> {
 
 impl call::Request for JobRequest<'_> {
     const IS_WOKEN_BY_OWNER: bool = true;
+
+    fn recorded(&self) -> history::Call {
+        self.job.intent.call(self.id)
+    }
 
     async fn send(&mut self, client: &mut dyn Client, deadline: &Deadline) -> Outcome {
         let JobRequest { context, worker, job, id, .. } = *self;

@@ -44,6 +44,9 @@ const TICKS_A_COMMIT: u32 = 2;
 const SHORTEST_TICK: Duration = Duration::from_millis(2);
 /// Well under the gap that the pace takes for a stall.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
+/// A short timeout keeps a load going beside sick nodes. Afterwards it would only waste a slow node's answers, so a request
+/// may take this part of the plan's `final_reads_timeout`, up to this long.
+const FINAL_TIMEOUT: (u32, Duration) = (30, Duration::from_secs(1));
 /// The interval and timeout for asking the store who leads. A new leader gets a sweep of reads, and may not
 /// last long.
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
@@ -60,11 +63,16 @@ pub struct WorkerPool {
     rotates_numbers: bool,
     workers: usize,
     idle: Vec<Worker>,
+    /// See [`Settings::max_queued`].
+    max_queued: usize,
     ahead: Ahead,
-    /// The jobs on the short path that wait for their commit, the oldest first.
+    /// The jobs on the short path that wait for their commit, or for workers, the oldest first.
     committing: VecDeque<Assignment>,
-    /// The jobs that have a worker and a durable start, grouped by node.
+    /// The jobs that have a durable start and an idle worker, grouped by node.
     sendable: VecDeque<Assignment>,
+    /// A job that found no worker tries again only at a commit or a tick. Sent as each reply came, each would need a packet.
+    may_release: bool,
+    final_timeout: Duration,
     /// Dropping a sender releases the read that chases a write of that key.
     chased_writes: FxHashMap<Key, oneshot::Sender<()>>,
     pool: Pool,
@@ -94,9 +102,14 @@ impl WorkerPool {
             rotates_numbers: Payloads::of(&plan.workload).bands() > 0,
             workers,
             idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
+            max_queued: Settings::max_queued(plan) as usize,
             ahead: Ahead::new(lead, max_ahead, Instant::now()),
             committing: VecDeque::new(),
             sendable: VecDeque::new(),
+            may_release: false,
+            final_timeout: (plan.tester.final_reads_timeout / FINAL_TIMEOUT.0)
+                .min(FINAL_TIMEOUT.1)
+                .max(plan.workload.timeout),
             chased_writes: FxHashMap::default(),
             pool,
             lanes,
@@ -144,10 +157,7 @@ impl WorkerPool {
         let mut now = Instant::now();
         loop {
             let is_over = source.is_over(now);
-            if is_over
-                && in_flight.len() + self.committing.len() + self.sendable.len() == 0
-                && self.ahead.is_empty()
-            {
+            if is_over && in_flight.len() + self.assigned() == 0 && self.ahead.is_empty() {
                 self.pool.close_all();
                 return Ok(());
             }
@@ -159,8 +169,12 @@ impl WorkerPool {
                 }
                 self.release_durable(source, now);
                 for assignment in self.sendable.drain(..self.sendable.len().min(SENDS_A_TURN)) {
+                    let worker = self.idle.pop().expect("a worker is idle");
                     let client = self.pool.take(assignment.started.job.permit.lane);
-                    in_flight.push(now + context.timeout, assignment.carry_out(&context, &writer, client));
+                    in_flight.push(
+                        now + assignment.timeout,
+                        assignment.carry_out(worker, &context, &writer, client),
+                    );
                 }
             }
             let at_the_store = in_flight.len() - context.flushing.load(Ordering::Relaxed);
@@ -185,7 +199,7 @@ impl WorkerPool {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => has_ticked = true,
-                durable = self.writer.acknowledged(self.durable.next()) => self.durable = durable?,
+                durable = self.writer.acknowledged(self.durable.next()) => (self.durable, self.may_release) = (durable?, true),
                 () = answered => {}
                 () = yield_now(), if can_send && !self.sendable.is_empty() => {}
             }
@@ -204,8 +218,10 @@ impl WorkerPool {
     }
 
     fn tick(&mut self, source: &mut impl Source, now: Instant) {
+        self.may_release = true;
         self.lanes.review(now);
         source.tick(&self.lanes, now);
+        self.align_commits();
         self.pool.keep_idle_clients(!source.is_paused());
         let unwanted = if source.is_paused() {
             self.ahead.take_all()
@@ -225,11 +241,26 @@ impl WorkerPool {
         }
     }
 
+    /// A run's large drivers commit, and so send, at the same instants. The store then syncs once for all of their requests.
+    fn align_commits(&self) {
+        let WorkerContext { follower, commit_interval, .. } = &*self.worker_context;
+        if self.max_queued > 0 && follower.is_fresh() {
+            let phase = follower.now().middle().0.rem_euclid(commit_interval.as_nanos() as i64);
+            self.writer.align(Instant::now() - Duration::from_nanos(phase as u64) - *commit_interval);
+        }
+    }
+
+    /// The jobs that need a worker as soon as their starts are durable.
+    fn assigned(&self) -> usize {
+        self.committing.len() + self.sendable.len()
+    }
+
     /// The source may give either kind of job, so there must be room for both.
     fn record_starts(&mut self, source: &mut impl Source, now: Instant) -> anyhow::Result<()> {
-        while !self.idle.is_empty()
+        while self.assigned() < self.idle.len() + self.max_queued
             && !self.ahead.is_full()
-            && (self.idle.len() == self.workers || !self.worker_context.adapter_delay.is_measuring())
+            && (self.idle.len() == self.workers && self.assigned() == 0
+                || !self.worker_context.adapter_delay.is_measuring())
             && let Some(job) = source.next(&mut self.lanes, now)
         {
             self.scoreboard.issued();
@@ -243,7 +274,7 @@ impl WorkerPool {
                 Some(index) => self.free_numbers.remove(index),
                 None => self.free_numbers.pop_back(),
             };
-            let number = number.expect("there is a number for each worker and each start ahead");
+            let number = number.expect("there is a number for each worker and each start that has none");
             let (id, end) = self.writer.start(number, !can_wait, start)?;
             if can_wait {
                 self.lanes.put_off(permit);
@@ -259,10 +290,15 @@ impl WorkerPool {
     /// The only way into `sendable`, and so to the store.
     fn release_durable(&mut self, source: &mut impl Source, now: Instant) {
         let earlier = self.sendable.len();
-        while let Some(assignment) = self.committing.pop_front_if(|next| next.started.end <= self.durable) {
-            self.sendable.push_back(assignment);
+        if std::mem::take(&mut self.may_release) {
+            while self.sendable.len() < self.idle.len()
+                && let Some(assignment) =
+                    self.committing.pop_front_if(|next| next.started.end <= self.durable)
+            {
+                self.sendable.push_back(assignment);
+            }
         }
-        while !self.idle.is_empty()
+        while self.assigned() < self.idle.len()
             && let Some(started) = self.ahead.take(self.durable, |permit| self.lanes.renew(permit, now))
         {
             source.depart(&started.job, &self.lanes);
@@ -279,10 +315,10 @@ impl WorkerPool {
     fn assign(&mut self, started: Started, source: &impl Source) -> Assignment {
         let longest_hold = self.lanes.max_silence() / 2;
         Assignment {
-            worker: self.idle.pop().expect("a worker is idle"),
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             is_repeatable_write: source.can_repeat_write(&started.job),
+            timeout: if source.is_final() { self.final_timeout } else { self.worker_context.timeout },
             started,
         }
     }

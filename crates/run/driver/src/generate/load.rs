@@ -336,7 +336,7 @@ impl Load {
         // A retry begins with a read even if the plan has none, and then the load owes no read.
         if self.has_reads || !job.intent.observes() {
             self.worker_context.waits.lock().issued(
-                subject(&job),
+                job.subject(),
                 retry,
                 Some(job.permit.lane.node),
                 job.permit.granted,
@@ -483,10 +483,6 @@ impl Load {
     }
 }
 
-fn subject(job: &Job) -> Subject {
-    Subject::of(if job.intent.observes() { Kind::Read } else { Kind::Write }, job.key, 0)
-}
-
 impl Source for Load {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         self.advance_pace(now);
@@ -549,9 +545,9 @@ impl Source for Load {
         }
         self.rereads.settled(key, permit.granted);
         let (mut waits, outcome) = (self.worker_context.waits.lock(), Outcome::of(answer));
-        waits.settled(subject(job), permit.granted, outcome, now);
+        waits.settled(job.subject(), permit.granted, outcome, now);
         if outcome == Outcome::Failed {
-            waits.note_failed_call(subject(job), permit.granted, &intent.call(id));
+            waits.note_failed_call(job.subject(), permit.granted, &intent.call(id));
         }
     }
 

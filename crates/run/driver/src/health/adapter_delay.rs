@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::engine::call::Outcome;
 use crate::engine::context::WorkerContext;
@@ -26,18 +28,25 @@ const OTHER_CALLS: usize = 3;
 /// A load that had a greater percentage of its rate needs no explanation.
 const MAX_SENT_PERCENT: u64 = 90;
 
-#[derive(Default)]
 pub struct AdapterDelay {
+    /// A longer call ends the measurement. The store's limit runs for the requests that wait behind it.
+    longest_call: Duration,
     is_measuring: AtomicBool,
+    ended: CancellationToken,
     /// For each call so far, the program's own time if the call was delayed.
     calls: Mutex<Vec<Option<Duration>>>,
     turn: tokio::sync::Mutex<()>,
 }
 
 impl AdapterDelay {
+    pub fn new(plan: &Plan) -> AdapterDelay {
+        let (is_measuring, ended, calls, turn) = Default::default();
+        AdapterDelay { longest_call: plan.store.ready.heal / 8, is_measuring, ended, calls, turn }
+    }
+
     /// The load through a program has ended with these `counts`.
     pub fn load_ended(&self, counts: &Counts) {
-        if counts.issued * 100 < counts.offered * MAX_SENT_PERCENT && self.calls.lock().is_empty() {
+        if counts.issued * 100 < counts.offered * MAX_SENT_PERCENT && !self.ended.is_cancelled() {
             self.is_measuring.store(true, Ordering::Relaxed);
         }
     }
@@ -50,16 +59,21 @@ impl AdapterDelay {
     /// A session holds this throughout a call.
     pub async fn turn(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
         self.is_measuring().then_some(())?;
-        Some(self.turn.lock().await).filter(|_| self.is_measuring())
+        self.ended.run_until_cancelled(self.turn.lock()).await
+    }
+
+    fn end(&self) {
+        self.is_measuring.store(false, Ordering::Relaxed);
+        self.ended.cancel();
     }
 
     /// Returns the program's shortest delay, once enough calls have been delayed.
     fn note(&self, own: Duration, whole: Duration) -> Option<Duration> {
-        let mut calls = self.calls.lock();
+        let mut calls = self.is_measuring().then(|| self.calls.lock())?;
         calls.push((own >= MIN_DELAY && own * 2 >= whole).then_some(own));
         let delayed = calls.iter().flatten().count();
         if delayed == DELAYED_CALLS || calls.len() - delayed == OTHER_CALLS {
-            self.is_measuring.store(false, Ordering::Relaxed);
+            self.end();
         }
         calls.iter().flatten().min().copied().filter(|_| delayed == DELAYED_CALLS)
     }
@@ -82,6 +96,10 @@ impl WorkerContext {
             latest = segments;
             if let Some(outcome) = outcome {
                 break outcome;
+            }
+            if polled - began > self.adapter_delay.longest_call {
+                self.adapter_delay.end();
+                return call.await;
             }
         };
         let Segments { sent, received } = latest;

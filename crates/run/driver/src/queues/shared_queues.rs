@@ -245,6 +245,13 @@ mod tests {
     }
 
     #[test]
+    fn known_bug_g_401_no_message_goes_to_a_queue_that_has_had_an_unknown_dequeue() {
+        let mut queues = queues();
+        let spent = spend(&mut queues, END);
+        assert!(!spent.contains(&queues.route(Key(0), Enqueue, END).0));
+    }
+
+    #[test]
     fn no_substitute_is_a_home_key_of_another_driver() {
         let home = Home { share: plan::HomeKeys::All, ranks: 3, drivers: 2, slot: 1 };
         assert_eq!(spend(&mut queues_of(home), START), [1, 67, 2, 68]);

@@ -13,6 +13,7 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use crate::backlog::Backlog;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
 
@@ -25,7 +26,7 @@ const WINDOW_GROWTH: f64 = 0.25;
 
 pub struct FinalReads {
     intent: Intent,
-    waiting: VecDeque<Reading>,
+    waiting: Backlog<Reading>,
     in_flight: FxHashMap<Key, Reading>,
     /// Nodes that are no longer asked.
     silent: BTreeSet<NodeId>,
@@ -67,6 +68,7 @@ struct Reading {
     unasked: VecDeque<NodeId>,
     /// How many more must answer. If `unasked` has fewer, the key gets no final read.
     needed: usize,
+    has_failed: bool,
 }
 
 impl FinalReads {
@@ -80,15 +82,15 @@ impl FinalReads {
         lanes: &Lanes,
     ) -> FinalReads {
         let serves = plan.serves();
-        let reading = |(index, key): (usize, u64)| {
-            let mut unasked: VecDeque<NodeId> = lanes.nodes_of(Key(key)).iter().copied().collect();
+        let reading = |(index, key): (usize, Key)| {
+            let mut unasked: VecDeque<NodeId> = lanes.nodes_of(key).iter().copied().collect();
             unasked.rotate_left(index % unasked.len());
             let needed = if serves == Serves::All { unasked.len() } else { 1 };
-            Reading { key: Key(key), unasked, needed }
+            Reading { key, unasked, needed, has_failed: false }
         };
         FinalReads {
             intent: Intent::read_of(plan.workload.model).expect("queues are drained instead"),
-            waiting: keys.into_iter().enumerate().map(reading).collect(),
+            waiting: lanes.by_shard(keys.into_iter().map(Key)).into_iter().enumerate().map(reading).collect(),
             in_flight: FxHashMap::default(),
             silent,
             unanswered_since: FxHashMap::default(),
@@ -100,6 +102,11 @@ impl FinalReads {
 
     pub fn into_silent(self) -> BTreeSet<NodeId> {
         self.silent
+    }
+
+    fn put_back(&mut self, reading: Reading) {
+        let is_retry = reading.has_failed;
+        self.waiting.push(reading, is_retry);
     }
 
     /// Records an answer. If only the leader serves, its answer counts for the other nodes too.
@@ -115,7 +122,7 @@ impl Source for FinalReads {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let mut passed_over = 0;
         while passed_over < self.waiting.len().min(LOOK_AHEAD) {
-            let mut reading = self.waiting.pop_front()?;
+            let mut reading = self.waiting.pop()?;
             reading.unasked.retain(|node| !self.silent.contains(node));
             let (key, intent) = (reading.key, self.intent);
             let mut with_room =
@@ -136,7 +143,7 @@ impl Source for FinalReads {
                 });
             }
             if !reading.unasked.is_empty() {
-                self.waiting.push_back(reading);
+                self.put_back(reading);
                 passed_over += 1;
             }
         }
@@ -153,12 +160,13 @@ impl Source for FinalReads {
             self.answered(node);
         } else {
             reading.unasked.push_back(node);
+            reading.has_failed = true;
             if self.unanswered_since.get(&node).is_some_and(|&since| now - since > self.timeout) {
                 self.silent.insert(node);
             }
         }
         if reading.needed > 0 {
-            self.waiting.push_back(reading);
+            self.put_back(reading);
         }
     }
 

@@ -78,6 +78,8 @@ impl Driver {
         self.worker_context.catch_up_on_old_keys().await?;
         while let Some(over) = self.suspension.turn_of_the_load().await {
             let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
+            // The search of an early drain takes many requests, and only this shows that it has ended.
+            self.scoreboard.set_waiting(None);
             workload.load(since, over).await?;
             self.worker_context.latency_probes.stop();
             self.worker_context.pause.set(false, Instant::now());

@@ -18,6 +18,7 @@ use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::timeouts::HEARTBEAT_TTL;
 use coordination::{Coordinator, RoleContext, watch};
+use futures::future::BoxFuture;
 use history::{NodeId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -46,6 +47,7 @@ use crate::engine::overdue_calls::OverdueCalls;
 use crate::engine::reply_log::ReplyLog;
 use crate::engine::wait_time::WaitTime;
 use crate::generate::restores::Restores;
+use crate::health::adapter_delay::AdapterDelay;
 use crate::host::{Host, ThisProcess};
 use crate::progress::Scoreboard;
 use crate::queues::shared_queues::SharedQueues;
@@ -63,7 +65,15 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
 }
 
 /// As [`serve`], on any host, with clients that run where the `launcher` puts them.
-pub async fn serve_on(
+pub fn serve_on(
+    context: RoleContext,
+    launcher: Arc<dyn Launcher>,
+    host: Arc<dyn Host>,
+) -> BoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(serve_with_plans_adapter(context, launcher, host))
+}
+
+async fn serve_with_plans_adapter(
     context: RoleContext,
     launcher: Arc<dyn Launcher>,
     host: Arc<dyn Host>,
@@ -281,7 +291,7 @@ impl Driver {
             awaiting_store: WaitTime::default(),
             flushing: Default::default(),
             saturation: Default::default(),
-            adapter_delay: Default::default(),
+            adapter_delay: AdapterDelay::new(plan),
             share: 1.0.into(),
             burst_until: None.into(),
             is_unrecovered: AtomicBool::new(false),
@@ -297,6 +307,7 @@ impl Driver {
             rng,
         );
         lanes.min_held_requests = objectives.latency.map_or(0, |_| MIN_HELD_REQUESTS as u32);
+        lanes.limit_probes(settings.probe_rate(workers));
         let lost_nodes = lanes.lost.clone();
         let (scoreboard, restores) = (Scoreboard::default(), Restores::default());
         let resources = Resources {

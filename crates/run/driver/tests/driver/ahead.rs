@@ -1,10 +1,12 @@
-//! A load whose starts are recorded ahead.
+//! A load whose starts are recorded before they have workers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use driver::{Poll, Stop};
 use history::{Call, Model, NodeId, Outcome};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::assert_legal;
 use crate::rig::Rig;
@@ -47,4 +49,27 @@ async fn the_starts_that_a_silent_node_is_never_sent_have_failed_and_are_no_load
     let (unsent, sent): (Vec<_>, Vec<_>) = rig.record().await.into_iter().partition(|timed| timed.orphan);
     assert!(!unsent.is_empty() && unsent.iter().all(|timed| timed.op.outcome == Outcome::Failed));
     assert_eq!(sent.len() as u64, rig.store.state().requests);
+}
+
+/// Each worker has 50 ms for an operation. The wait for the record would not fit in that too.
+#[tokio::test(start_paused = true)]
+async fn a_large_driver_holds_its_rate_with_workers_that_wait_only_for_the_store() {
+    const LATENCY: Duration = Duration::from_millis(46);
+    let rig = Rig::with_tester("", "workers = 200\nrate = 4000\nvary = false\nkeys = 100000").await;
+    let arrivals = Arc::new(Mutex::new(Vec::new()));
+    let noted = arrivals.clone();
+    rig.store.state().delay = Some(Box::new(move |_| {
+        noted.lock().push(Instant::now());
+        LATENCY
+    }));
+    rig.load_until(|progress| progress.counts.issued > 200).await;
+    assert_eq!(rig.store.state().requests, 0);
+    rig.start_recorders().await;
+    rig.load_until(|progress| progress.counts.ok > 8000).await;
+    let before = rig.ask(Poll).await.counts.ok;
+    sleep(Duration::from_secs(3)).await;
+    let served = rig.ask(Poll).await.counts.ok - before;
+    assert!(served > 11_880, "{served}");
+    let arrivals = arrivals.lock();
+    assert_eq!(arrivals.windows(201).find(|requests| requests[200] - requests[0] < LATENCY), None);
 }

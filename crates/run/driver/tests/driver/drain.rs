@@ -232,6 +232,19 @@ async fn the_load_resumes_after_an_early_drain_and_ends_one_that_is_under_way() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_driver_whose_load_has_resumed_no_longer_waits_for_missing_messages() {
+    let rig = Rig::start(QUEUES).await;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    rig.ask(Suspend { is_suspended: true }).await;
+    rig.ask(driver::Search { keys: vec![1], waiting: "1 missing message".into(), is_early: true }).await;
+    await_waiting(&rig, "1 missing message").await;
+    rig.ask(Suspend { is_suspended: false }).await;
+    let offered = rig.ask(Poll).await.counts.offered;
+    rig.load_until(|progress| progress.counts.offered > offered + 100).await;
+    assert_eq!(rig.ask(Poll).await.waiting, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fifo_queue_may_deliver_a_message_again_whose_acknowledgement_failed() {
     let rig =
         Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;

@@ -117,3 +117,41 @@ async fn a_groups_final_read_outlasts_frequent_refusals() {
     rig.ask(read_finally(0..1)).await;
     assert_eq!(rig.record().await.iter().filter(|timed| timed.is_final && timed.op.is_ok()).count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_slower_than_the_loads_timeout_gets_its_final_reads() {
+    let rig = Rig::with_tester(", final_reads_timeout = '30s'", "timeout = '100ms'").await;
+    rig.start_recorders().await;
+    let delay = |node| std::time::Duration::from_millis(if node == NodeId(2) { 300 } else { 1 });
+    rig.store.state().delay = Some(Box::new(delay));
+    assert_eq!(rig.ask(read_finally(0..200)).await, [].into());
+    assert!(rig.record().await.iter().all(|timed| timed.op.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn final_reads_that_are_all_refused_are_sent_no_faster_than_the_load() {
+    let rig = Rig::start("model = 'weak-reads'\nworkers = 20\nrate = 300").await;
+    rig.store.state().refuses_one_in = Some(1);
+    assert_ne!(rig.ask(read_finally(0..20)).await, [].into());
+    // They are given up after 3 s.
+    let requests = rig.store.state().requests;
+    assert!((600..=1000).contains(&requests), "{requests}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_audit_queue_is_emptied_while_the_other_queues_are_swept() {
+    let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 8\naudit_queues = 3000").await;
+    (0..100u8).for_each(|number| rig.store.insert((Key(1), vec![number].into())));
+    rig.store.state().delay = Some(Box::new(|_| std::time::Duration::from_millis(2)));
+    let drain = rig.ask(Drain { keys: (1..=3000).collect(), ..Drain::default() });
+    let requests_until_empty = async {
+        while !rig.store.messages().is_empty() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        rig.store.state().requests
+    };
+    let (drained, requests) = tokio::join!(drain, requests_until_empty);
+    assert_eq!(drained, Drained::Yes);
+    // The other queues take 9,000 requests.
+    assert!(requests < 3000, "{requests}");
+}

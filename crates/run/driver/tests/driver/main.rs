@@ -1,5 +1,6 @@
 //! A driver as the controller sees it, judged by what reaches the store and the record.
 
+mod adapter_delay;
 mod ahead;
 mod determinism;
 mod drain;

@@ -116,6 +116,10 @@ pub struct State {
     pub slow_node: Option<(NodeId, Instant)>,
     /// For how long a node holds a request that comes now, before it serves it.
     pub delay: Option<Box<dyn FnMut(NodeId) -> Duration + Send>>,
+    /// Whether the reply comes at once, and the `delay` follows it.
+    pub is_delay_the_adapters: bool,
+    /// How many requests have waited out their `delay`.
+    pub delays_ended: u64,
     /// One request in so many is refused.
     pub refuses_one_in: Option<u64>,
     /// One request in so many is swallowed, as by a frozen node.
@@ -385,6 +389,7 @@ impl Client for Connection {
         let delay = self.store.state().delay.as_mut().map(|delay| delay(self.node));
         if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
             tokio::time::sleep(delay).await;
+            self.store.state().delays_ended += 1;
         }
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");

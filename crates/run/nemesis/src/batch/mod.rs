@@ -184,7 +184,10 @@ impl BatchRun<'_, '_> {
         };
         self.declined = situation.free_shards();
         self.declined.first()?;
-        let turn = self.past.propose(&situation).filter(|turn| situation.admits(plan, &turn.script))?;
+        let turn = self
+            .past
+            .propose_at(cluster.now().latest, &situation)
+            .filter(|turn| situation.admits(plan, &turn.script))?;
         let (mut member, binding) = self.bind(turn, &shards);
         let is_apart = !member.nodes.iter().any(|node| busy.contains(node));
         (member.can_share(plan) && is_apart && binding.refusal.is_none()).then_some(())?;

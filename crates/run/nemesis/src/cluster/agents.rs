@@ -195,6 +195,10 @@ impl Cluster for Agents {
         self.host_of(node)?.await_firing(node, id, limit).await
     }
 
+    async fn keep_evidence(&self, node: NodeId, limit: u64, with_stacks: bool) -> Result<()> {
+        self.host_of(node)?.keep_evidence(node, limit, with_stacks).await
+    }
+
     async fn save_disk(&self, node: NodeId, limit: u64) -> Result<()> {
         self.host_of(node)?.save_disk(node, limit).await
     }

@@ -32,6 +32,10 @@ pub trait Cluster: Send + Sync + 'static {
     async fn await_firing(&self, node: NodeId, id: u64, limit: Duration) -> Result<Option<Firing>>;
     /// Copies up to `limit` bytes of the node's files to the run's folder, unless that has been done.
     async fn save_disk(&self, node: NodeId, limit: u64) -> Result<()>;
+    /// The same for a store that runs on, under no fault, and perhaps its stacks too.
+    async fn keep_evidence(&self, _node: NodeId, _limit: u64, _with_stacks: bool) -> Result<()> {
+        Ok(())
+    }
 
     /// Fails only if the node's machine is out of reach.
     async fn surviving_state(&self, node: NodeId) -> Result<SurvivingState>;

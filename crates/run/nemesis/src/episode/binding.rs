@@ -1,6 +1,6 @@
 //! Binds a script's roles to nodes, when its episode begins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use adapters::Shard;
 use history::NodeId;
@@ -25,6 +25,8 @@ pub(crate) struct Binding {
     pub faults: Vec<Fault<Nodes>>,
     /// Why the faults must not be injected, if they must not.
     pub refusal: Option<String>,
+    /// The steps that an experiment leaves out.
+    pub left_out: BTreeSet<usize>,
 }
 
 /// For each role that refers to the past, the time at which each node last fitted it.
@@ -68,20 +70,18 @@ impl Turn {
         let mut nodes: Vec<NodeId> = plan.store.node_ids().collect();
         nodes.shuffle(&mut rng);
         let drawn = if self.is_required || rng.random() { 0 } else { rng.random_range(0..shards.len()) };
-        let group =
-            plan.store.groups().into_iter().find(|group| Some(&group.name) == self.script.group.as_ref());
+        let group = self.script.node_group(&plan.store);
         let of_group =
             group.as_ref().and_then(|group| shards.iter().position(|shard| group.contains(shard.nodes[0])));
         let shard = self.script.shard.or(of_group).unwrap_or(drawn) % shards.len();
-        let is_eligible = |role: &String, node: NodeId| {
-            group.as_ref().is_none_or(|group| group.contains(node))
-                && self
-                    .actions_on(role)
-                    .all(|name| plan.store.actions_of(&plan.store.group_of(node)).contains(name))
+        // The group comes first, since the script may name the nodes of other groups.
+        let eligibility = |role: &String, node: NodeId| {
+            let has = |action| plan.store.actions_of(&plan.store.group_of(node)).contains(action);
+            (group.as_ref().is_none_or(|group| group.contains(node)), self.actions_on(role).all(has))
         };
         let leader = shards[shard].leader;
 
-        let roles = self.bind_roles(&plan.store, nodes, &shards[shard], past, damaged, is_eligible);
+        let roles = self.bind_roles(&plan.store, nodes, &shards[shard], past, damaged, eligibility);
         let mut all_roles = roles.clone();
         for name in self.script.roles.keys() {
             all_roles.entry(name.clone()).or_insert(leader.unwrap_or(shards[shard].nodes[0]));
@@ -107,7 +107,7 @@ impl Turn {
         // A store may move its replicas off a node that is long absent, and that node's shards are then free again.
         let replicas = shards[shard].nodes.iter().filter(|_| self.origin != Origin::Ageing);
         let nodes = replicas.chain(roles.values()).copied().collect();
-        Binding { shard, nodes, roles, faults, refusal }
+        Binding { shard, nodes, roles, faults, refusal, left_out: BTreeSet::new() }
     }
 
     /// Gives each role the node that suits it best among those that are still `free`.
@@ -118,7 +118,7 @@ impl Turn {
         shard: &Shard,
         past: &PastRoles,
         damaged: &Nodes,
-        is_eligible: impl Fn(&String, NodeId) -> bool,
+        eligibility: impl Fn(&String, NodeId) -> (bool, bool),
     ) -> BTreeMap<String, NodeId> {
         // The roles with the fewest suitable nodes are bound first.
         let mut roles: Vec<(&String, Role)> = self.script.fixed_roles().collect();
@@ -133,7 +133,7 @@ impl Turn {
             let preference = |node| {
                 let is_member = role != Role::Any && shard.nodes.contains(&node);
                 (
-                    is_eligible(name, node),
+                    eligibility(name, node),
                     self.needs_named_roles && fits(node),
                     spares_a_disk(node),
                     fits(node),

@@ -196,6 +196,7 @@ impl Executor {
     pub(crate) async fn stop_waiting(&self, why: String) {
         tracing::warn!("no longer waiting for the store: {why}");
         self.windows.stop_waiting(why.clone()).await;
+        self.evidence.note_hang();
         // Only now, or `--fail-fast` could end the load without the time that it allows after a missed limit.
         if !verdict::known::lists_missed_recovery(&self.plan) {
             self.invalid_reason.set(why).ok();

@@ -2,7 +2,7 @@
 //!
 //! An anchor is reached when what it names happens or its wait times out, so a script always ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -47,6 +47,7 @@ struct ScriptRun<'a> {
     /// Whether the episode counts only with the script's nodes, order and overlaps. The plan asks for none in a drawn script.
     is_owed: bool,
     is_retry: bool,
+    left_out: BTreeSet<usize>,
     began: Time,
     roles: Mutex<BTreeMap<String, NodeId>>,
     /// The leader that each event has found, and when.
@@ -93,6 +94,7 @@ impl Executor {
             nodes: binding.nodes,
             is_owed: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
             is_retry,
+            left_out: binding.left_out,
             began: self.cluster.now().latest,
             roles: Mutex::new(binding.roles),
             elected: Mutex::default(),
@@ -301,6 +303,22 @@ impl ScriptRun<'_> {
         }
     }
 
+    /// Takes as long as the step of this index would have, so that all others keep their times.
+    async fn leave_out(&self, index: usize, step: &Step) {
+        self.note(|episode| episode.faults[index].forgo("an experiment left the step out"));
+        self.note_heal(index, Heal::Needless);
+        self.note_injection(index, None);
+        self.reach(step.name.clone().map(Anchor::Start));
+        let end = async {
+            match step.fixed_length() {
+                Some(length) => sleep(length).await,
+                None => drop(timeout(self.upper_bound(), self.wait_for(&step.until)).await),
+            }
+        };
+        self.running.cut_short.run_until_cancelled(end).await;
+        self.reach_both(step);
+    }
+
     fn forgo(&self, index: usize, why: &str) {
         self.note(|episode| episode.faults[index].forgo(why));
         self.note_heal(index, Heal::Needless);
@@ -399,6 +417,9 @@ impl ScriptRun<'_> {
         }
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
             return self.forgo(index, "other faults left no room for the step's");
+        }
+        if self.left_out.contains(&index) {
+            return self.leave_out(index, step).await;
         }
         let added = executor.add_losses(&self.turn.script, &fault, &mut self.losses.lock());
         if let Err(why) = added.and_then(|()| executor.admit(&fault)) {
@@ -578,7 +599,10 @@ impl ScriptRun<'_> {
             biased;
             () = finishing.cancelled() => None,
             () = std::future::ready(()), if !can_occur => None,
-            what = timeout_at(began + limit, self.occurrence(name, &event.on, &nodes, armed.as_ref())) => what.ok().flatten(),
+            what = timeout_at(began + limit, self.occurrence(name, &event.on, &nodes, armed.as_ref())) => match what {
+                Err(_) if event.on == Occurrence::Idle => Some("the load was idle".to_owned()),
+                what => what.ok().flatten(),
+            },
             () = self.deadline_of(&event.deadline) => None,
         };
         let found = self.found.lock().get(name).map(|found| (found.node, found.kind.clone()));
@@ -637,6 +661,11 @@ impl ScriptRun<'_> {
             }
             Occurrence::Ready => {
                 self.executor.await_ready_for_step(&self.nodes, self.turn.script.events[name].within).await?
+            }
+            Occurrence::Idle => {
+                let Executor { idleness, cluster, traffic, .. } = self.executor;
+                let end = cluster.now().latest + self.turn.script.events[name].within;
+                idleness.stay(end, || traffic.hasten_poll()).await
             }
             Occurrence::Node { .. } => occurred(armed?.first_firing(nodes).await),
             Occurrence::LeaderChange | Occurrence::PlacementChange => {

@@ -32,11 +32,13 @@ pub(crate) use self::running::{RunningEpisode, StepContext};
 use crate::bursts::Bursts;
 use crate::cluster::Cluster;
 use crate::cluster::network::Network;
+use crate::idleness::Idleness;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::retries::retry_for;
 use crate::supervise::desired::{Change, Desired};
+use crate::supervise::evidence::EvidenceKeeper;
 use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
@@ -58,6 +60,7 @@ pub(crate) struct Executor {
     pub network: Network,
     pub watchdog: Watchdog,
     pub failures: Arc<Failures>,
+    pub evidence: EvidenceKeeper,
     pub failed_checks: FailedChecks,
     /// The names of the checks that this nemesis has seen pass.
     pub passed_checks: Mutex<BTreeSet<String>>,
@@ -79,6 +82,7 @@ pub(crate) struct Executor {
     shared_folder: tokio::sync::Mutex<()>,
     pub suspension: Suspension,
     pub bursts: Bursts,
+    pub idleness: Idleness,
     pub finishing: CancellationToken,
 }
 
@@ -134,7 +138,9 @@ impl Executor {
             windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             network: Network::of(&plan),
+            evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
+            idleness: Idleness::default(),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,

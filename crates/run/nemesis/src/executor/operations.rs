@@ -161,7 +161,7 @@ impl Executor {
         Ok(())
     }
 
-    /// Makes `node` a member, with an empty disk, and starts it.
+    /// Makes `node` a member, with an empty disk, and starts it unless a step holds it down.
     pub(crate) async fn add_member(&self, node: NodeId, limit: Duration) -> Result<String> {
         let mut topology = self.desired.topology();
         self.note_membership_change(node).await?;
@@ -180,8 +180,10 @@ impl Executor {
         let seen = self.carry_out(ADD_MEMBER, node, limit).await?;
         // The node may exit at once, if a fault keeps it from its peers. The watchdog then restarts it.
         let nodes = Nodes::from([node]);
-        self.failures.note_start(&nodes).await;
-        drop(self.cluster.act(&nodes, &Action::Start).await?);
+        if !self.watchdog.holds.is_down(node) {
+            self.failures.note_start(&nodes).await;
+            drop(self.cluster.act(&nodes, &Action::Start).await?);
+        }
         topology.members.insert(node);
         self.desire(topology, None).await.map(|()| seen)
     }

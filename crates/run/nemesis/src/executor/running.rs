@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Weak};
 
-use history::Interval;
+use history::{Interval, NodeId};
 use parking_lot::Mutex;
 use results::journal::{Episode, Injection};
 use tokio::sync::watch;
@@ -87,6 +87,11 @@ impl StepContext<'_> {
 
     pub fn holds(&self) -> &Holds {
         &self.executor.watchdog.holds
+    }
+
+    /// Whether another step holds the node, or has taken it out of the cluster.
+    pub fn is_taken_by_another(&self, node: NodeId) -> bool {
+        self.holds().is_held_by_another(self.index, node) || !self.executor.desired.should_run(node)
     }
 
     /// The index of the step in its script, and so of its fault in the episode.

@@ -27,7 +27,7 @@ pub(super) struct ConnectionReset {
 }
 
 pub(super) fn mechanism(nodes: Nodes, of: Connections, every: Duration) -> ConnectionReset {
-    // The search derives some intervals from an election's length, which at speed may be a few milliseconds.
+    // The search derives some intervals from an election's length, which may be a few milliseconds.
     let every = every.max(plan::Step::SHORTEST);
     let resets = Resets { of_nodes: of != Connections::Clients, of_clients: of != Connections::Peers, every };
     ConnectionReset { nodes, resets }

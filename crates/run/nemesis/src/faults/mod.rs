@@ -13,6 +13,7 @@ mod link_hold;
 mod network;
 mod pause;
 mod stop;
+mod thread_stall;
 
 use std::time::Duration;
 
@@ -58,6 +59,7 @@ pub(crate) fn kind(kind: FaultKind) -> Kind {
         FaultKind::HalfOpen => link_hold::HALF_OPEN,
         FaultKind::CpuStarvation => cpu::STARVATION,
         FaultKind::LostWrite => stop::LOST_WRITE,
+        FaultKind::ThreadStall => thread_stall::KIND,
     }
 }
 
@@ -96,6 +98,7 @@ pub(crate) fn mechanism(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Box<dyn
         Fault::HalfOpen(nodes) => Box::new(link_hold::half_open(&nodes, all, seed)),
         Fault::CpuStarvation { nodes, percent } => Box::new(cpu::starvation(nodes, percent)),
         Fault::LostWrite { nodes, misdirected } => Box::new(stop::lost_write(nodes, misdirected, seed)),
+        Fault::ThreadStall { nodes, by } => Box::new(thread_stall::ThreadStall { nodes, longest: by }),
     }
 }
 
@@ -136,19 +139,14 @@ struct Drawing<'a> {
 }
 
 impl Drawing<'_> {
-    /// Draws a length of true time within the plan's `by`, or else within `default`, which is by the store's clocks.
+    /// Draws a length of time within the plan's `by`, or else within `default`.
     fn size(&mut self, default: Between) -> Duration {
-        let [least, most] = [default.least, default.most].map(|end| self.plan.store.true_time(end));
-        self.tuned_or(Between { least, most })
-    }
-
-    fn tuned_or(&mut self, default: Between) -> Duration {
         let Between { least, most } = self.tuned_size.unwrap_or(default);
         log_uniform(self.rng, least, most)
     }
 
     fn offset(&mut self, default: Between) -> Offset {
-        let size = self.tuned_or(default).as_nanos() as i64;
+        let size = self.size(default).as_nanos() as i64;
         Offset { nanos: if self.rng.random() { size } else { -size } }
     }
 }

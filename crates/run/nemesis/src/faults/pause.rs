@@ -39,7 +39,7 @@ impl Pause {
             let status = step.cluster().status(node).await;
             let is_stopped =
                 status.is_ok_and(|status| matches!(status.state, State::Stopped | State::Exited(_)));
-            if is_stopped && step.holds().is_held_by_another(step.index, node) {
+            if is_stopped && step.is_taken_by_another(node) {
                 step.holds().take(step.index, Hold::Down, &Nodes::from([node]));
             }
         }

@@ -86,16 +86,10 @@ pub(super) struct Stop {
 impl Stop {
     /// Another step may have stopped a node already. The probe that follows shows that every node is dead.
     async fn kill(&self, step: &StepContext<'_>) -> Outcome {
-        let shared: Nodes = self
-            .nodes
-            .iter()
-            .copied()
-            .filter(|node| step.holds().is_held_by_another(step.index, *node))
-            .collect();
+        let shared: Nodes =
+            self.nodes.iter().copied().filter(|node| step.is_taken_by_another(*node)).collect();
         let answer = step.cluster().act(&self.nodes, &Action::Kill).await;
-        Outcome::at(&self.nodes, answer, |node| {
-            shared.contains(&node) || step.holds().is_held_by_another(step.index, node)
-        })
+        Outcome::at(&self.nodes, answer, |node| shared.contains(&node) || step.is_taken_by_another(node))
     }
 
     /// The kill may have revealed a crash that was under way, which is judged before there is an excuse for it.

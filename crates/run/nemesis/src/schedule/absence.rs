@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use plan::FaultKind::{CrashPoint, Kill, LinkHold, Partition, Pause, PowerLoss, SlowDisk};
-use plan::{Cue, Cut, Fault, FaultKind, HoldScope, Shape};
+use plan::{Cue, Cut, Fault, FaultKind, HoldScope, Shape, Step};
 use results::journal::Nodes;
 
 use super::choices::Axis;
@@ -30,6 +30,8 @@ pub(super) enum Absence {
     CutFromLeader,
     /// Cut off and paused, and resumed first, so that they hear from clients before they hear from their peers.
     ResumedAlone,
+    /// The same, but their peers' last replies wait in their sockets, and seem to answer what they ask as they resume.
+    ResumedToOldReplies,
     /// Cut off, and restarted with writes that no other node has.
     RestartedAlone,
     CrashedInARequest,
@@ -97,6 +99,7 @@ impl Absence {
             values.extend([
                 (Absence::RepliesLost, shaped(draft, Shape::OneWay, nodes, 2.5)),
                 (Absence::RepliesHeld, weight(LinkHold, shaped(draft, Shape::OneWay, nodes, 1.3))),
+                (Absence::ResumedToOldReplies, weight(LinkHold, cut_and(Pause, 1.3))),
             ]);
         }
         if notice == Notice::Any {
@@ -127,6 +130,7 @@ impl Absence {
                 | RepliesHeld
                 | CutFromLeader
                 | ResumedAlone
+                | ResumedToOldReplies
                 | StalledDisk
         )
     }
@@ -138,7 +142,7 @@ impl Absence {
         };
         let first = match self {
             Absence::RepliesLost => Some(cut(&peers, nodes, true)),
-            Absence::RepliesHeld => Some(Fault::LinkHold {
+            Absence::RepliesHeld | Absence::ResumedToOldReplies => Some(Fault::LinkHold {
                 from: peers.clone(),
                 to: nodes.clone(),
                 one_way: true,
@@ -148,6 +152,21 @@ impl Absence {
             _ => None,
         };
         let first = first.map(|fault| draft.inject(fault, at));
+        if let (Absence::ResumedToOldReplies, Some(hold)) = (self, &first) {
+            // The pause comes before a leader could notice the silence, and the cut only after the replies have arrived.
+            let at = hold.start.plus(Step::SHORTEST + draft.instant());
+            let pause = draft.apply(Pause, nodes, &at, Duration::ZERO);
+            draft.heal(hold, &pause.start);
+            let step = draft.inject(cut(nodes, &peers, false), &hold.end.plus(Step::SHORTEST));
+            return Absent {
+                nodes: nodes.clone(),
+                absence: self,
+                at,
+                start: step.start.clone(),
+                step,
+                inner: Some(pause),
+            };
+        }
         let at = first.as_ref().map_or(at.clone(), |step| step.start.plus(draft.few_writes()));
         let fault = match self {
             Absence::CrashedInARequest => None,
@@ -179,7 +198,9 @@ impl Absent {
     /// Adds what the nodes go through while their peers serve, which those do from `served` on.
     pub fn meanwhile(&self, draft: &mut Draft, served: &Cue) {
         match &self.inner {
-            Some(pause) if self.absence == Absence::ResumedAlone => draft.heal(pause, served),
+            Some(pause) if matches!(self.absence, Absence::ResumedAlone | Absence::ResumedToOldReplies) => {
+                draft.heal(pause, served)
+            }
             // A lagging follower is back too soon for this.
             Some(failure) if matches!(self.absence, Absence::FailedDisk(_)) => {
                 draft.heal(failure, &failure.start.plus(TIME_TO_EXIT));

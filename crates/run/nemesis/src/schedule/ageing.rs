@@ -44,7 +44,7 @@ impl<'a, S> Ageing<'a, S> {
     fn longest(&self) -> Duration {
         let Plan { faults, workload, store, .. } = self.plan;
         let scaled = (workload.duration / LOAD_DIVISOR).min(store.ready.heal);
-        let is_long = self.plan.has_default_hold() && scaled >= 3 * faults.hold.most;
+        let is_long = faults.has_default_hold() && scaled >= 3 * faults.hold.most;
         faults.absence.unwrap_or(if is_long { scaled } else { Duration::ZERO })
     }
 

@@ -204,7 +204,7 @@ pub(super) fn cut_transfers(draft: &mut Draft, nodes: &Nodes, at: &Cue, caught_u
     );
 }
 
-fn clients_reset(draft: &mut Draft, nodes: &Nodes) -> Fault<Nodes> {
+pub(super) fn clients_reset(draft: &mut Draft, nodes: &Nodes) -> Fault<Nodes> {
     Fault::ConnectionReset { nodes: nodes.clone(), of: Connections::Clients, every: draft.few_writes() * 2 }
 }
 

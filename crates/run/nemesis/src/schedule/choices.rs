@@ -74,6 +74,9 @@ pub(super) enum Axis {
     /// What a node is doing when an action begins there, and whether its disk is slowed meanwhile.
     Transition,
     Stall,
+    /// Which node is away while the load is idle, and what the store meets first afterwards.
+    IdleAbsence,
+    AfterIdle,
     /// See [`Tally::owes_exposure`].
     OwesExposure,
 }
@@ -111,6 +114,8 @@ impl Axis {
             File,
             Transition,
             Stall,
+            IdleAbsence,
+            AfterIdle,
             OwesExposure,
         ]
     };
@@ -121,6 +126,8 @@ impl Axis {
         match self {
             Family | Switches | State | File | Transition | OwesExposure => &[],
             Stall => &[Transition],
+            IdleAbsence => &[],
+            AfterIdle => &[IdleAbsence],
             Prelude | LinkFault | DiskFailure | Elections | Vote | LogDamage | CheckpointDamage | Task => &[],
             Lag => &[LagLength],
             LagLength | Victims | SecondRestart | Starts => &[Family],

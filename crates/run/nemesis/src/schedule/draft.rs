@@ -457,6 +457,16 @@ impl<'a> Draft<'a> {
         self.event("write", Occurrence::Write, from, limit)
     }
 
+    /// When the load has been idle for `length`.
+    pub fn idle(&mut self, from: &Cue, length: Duration) -> Cue {
+        self.event("idle", Occurrence::Idle, from, length)
+    }
+
+    /// As [`ready`](Self::ready), for a store that may need up to `limit`.
+    pub fn ready_within(&mut self, from: &Cue, limit: Duration) -> Cue {
+        self.event("ready", Occurrence::Ready, from, limit)
+    }
+
     /// When every node serves again. No step may be keeping one out.
     pub fn ready(&mut self, from: &Cue) -> Cue {
         let limit = self.knowledge.election_limit(self.plan) + self.knowledge.start_time() * 2;

@@ -39,6 +39,8 @@ pub(super) struct Knowledge {
     pub choices: Tally,
     pub reactions: Reactions,
     pub rare_steps: RareSteps,
+    /// How many of this run's episodes were to have the load idle.
+    pub idle_stretches: u32,
     /// By shard, the role of the node that its last episode harmed most.
     last_victims: BTreeMap<usize, Role>,
     /// By shard.
@@ -85,6 +87,7 @@ impl Knowledge {
         }
         self.reactions.observe(episode);
         self.rare_steps.observe(episode);
+        self.idle_stretches += u32::from(!episode.script.idle_time().is_zero());
         let shard = episode.script.shard.unwrap_or_default();
         *self.episodes.entry(shard).or_default() += u32::from(episode.stands());
         let victim = if episode.faults.iter().any(|injection| injection.fault.kind().damages_disk()) {

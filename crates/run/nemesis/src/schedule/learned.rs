@@ -66,8 +66,6 @@ impl Learned {
 
     /// What the `episodes` of one finished run of `plan` add to a corpus.
     pub fn of_run(plan: &Plan, episodes: &[Episode]) -> Learned {
-        // What a run at speed has timed or tried does not hold at true speed.
-        let episodes = if plan.store.is_at_speed() { &[] } else { episodes };
         let (mut knowledge, mut transitions) = (Knowledge::default(), Transitions::default());
         for episode in episodes.iter().filter(|episode| episode.ending.is_some()) {
             knowledge.observe(episode);

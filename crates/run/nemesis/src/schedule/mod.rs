@@ -18,6 +18,7 @@ pub(crate) mod early_jumps;
 mod failovers;
 mod families;
 mod fast_clocks;
+mod idle_stretches;
 mod interruptions;
 mod knowledge;
 mod learned;
@@ -31,6 +32,7 @@ mod rotation;
 mod rounds;
 mod search;
 mod situation;
+mod thread_stalls;
 mod timed_actions;
 mod transitions;
 
@@ -38,6 +40,7 @@ use std::time::Duration;
 
 use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
+use serde::{Deserialize, Serialize};
 
 use self::ageing::Ageing;
 use self::locations::Locations;
@@ -59,7 +62,7 @@ pub trait Scheduler: Send + Sync {
 }
 
 /// One script, and what is needed to run it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Turn {
     pub script: Script,
     pub origin: Origin,
@@ -77,6 +80,12 @@ pub struct Turn {
 }
 
 impl Turn {
+    /// One that the search has drawn.
+    fn searched(script: Script, quiet: Duration, seed: u64) -> Turn {
+        let (origin, covers) = (Origin::Search, Vec::new());
+        Turn { script, origin, covers, quiet, is_required: false, needs_named_roles: false, seed }
+    }
+
     /// Whether the search drew it, so that the run is valid whatever the store reaches of it.
     pub(crate) fn is_dispensable(&self) -> bool {
         self.script.optional

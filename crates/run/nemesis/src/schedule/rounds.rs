@@ -214,7 +214,9 @@ impl Iterator for Schedule<'_> {
             self.deal_round();
         }
         let (script, covers, needs_named_roles) = match self.scripts.pop_front() {
-            Some(script) => (script.clone(), Vec::new(), !script.optional),
+            Some(script) => {
+                (script.clone(), Vec::new(), !script.optional || keeps_to_roles(self.plan, script))
+            }
             None => {
                 let kind = self.kinds.pop()?;
                 self.drawn(kind)
@@ -232,6 +234,12 @@ impl Iterator for Schedule<'_> {
             seed: self.rng.random(),
         })
     }
+}
+
+/// Whether a shrunk plan's `script` has a fault that the original plan allowed only on a leader, or only on a follower.
+fn keeps_to_roles(plan: &Plan, script: &Script) -> bool {
+    let mut kinds = script.steps.iter().map(|step| step.fault.kind());
+    plan.faults.limits_crash_points_of(script) && kinds.any(|kind| needs_named_roles(plan, kind))
 }
 
 /// Whether `one` may stop a node that `other` needs to be running, and so leave `other` with nothing to do.

@@ -17,8 +17,9 @@ use super::families::Family;
 use super::knowledge::Knowledge;
 use super::learned::Learned;
 use super::rounds::{Rounds, Schedule};
+use super::thread_stalls::{leaders_in_turn, maybe_stall_threads};
 use super::transitions::{Setting, Transitions};
-use super::{Scheduler, Situation, Turn};
+use super::{Scheduler, Situation, Turn, idle_stretches};
 
 /// The plan's repeating scripts and named targets get one turn in this many.
 const ROUNDS_SHARE: u64 = 3;
@@ -31,6 +32,8 @@ const MAX_MISSING_KIND_TRIES: usize = 6;
 enum Stream {
     MissingKind = 2,
     Sequence,
+    IdleStretch,
+    LeadersInTurn,
 }
 
 pub(super) struct Search<'a> {
@@ -85,6 +88,30 @@ impl<'a> Search<'a> {
         turn
     }
 
+    fn with_stalls(&self, turn: Turn) -> Turn {
+        maybe_stall_threads(turn, self.plan, &self.knowledge)
+    }
+
+    fn idle_stretch(&self, situation: &Situation) -> Option<Turn> {
+        let length = idle_stretches::due(self.plan, &self.knowledge, situation)?;
+        let mut rng = self.rng(Stream::IdleStretch, self.turns);
+        let kinds = self.plan.faults.kinds.iter().copied().filter(|&kind| self.is_unrestricted(kind));
+        let mut tally = self.knowledge.choices.clone();
+        tally.seed = self.plan.seed;
+        let (shard, own_rng) = ((0, situation.shards.first()?), ChaCha8Rng::from_rng(&mut rng));
+        let mut draft = Draft::new(self.plan, &self.knowledge, tally, kinds.collect(), shard, own_rng);
+        idle_stretches::draw(&mut draft, length)?;
+        let quiet = duration(&mut rng, self.plan.faults.quiet);
+        Some(Turn::searched(draft.finish(idle_stretches::SCRIPT_NAME)?, quiet, rng.random()))
+    }
+
+    fn leaders_in_turn(&self, situation: &Situation) -> Option<Turn> {
+        let mut rng = self.rng(Stream::LeadersInTurn, self.turns);
+        let script = leaders_in_turn(self.plan, &self.knowledge, situation, &mut rng)?;
+        let quiet = duration(&mut rng, self.plan.faults.quiet);
+        Some(self.with_stalls(Turn::searched(script, quiet, rng.random())))
+    }
+
     /// A kind that has yet to be confirmed, once what is left of the load is needed for such kinds.
     fn missing_kind(&self, time_left: Duration) -> Option<Turn> {
         let faults = &self.plan.faults;
@@ -129,16 +156,7 @@ impl<'a> Search<'a> {
                 && situation.admits(self.plan, script)
         };
         let script = self.enumerate(situation, fits, &mut rng)?;
-        let (origin, covers) = (Origin::Search, Vec::new());
-        Some(Turn {
-            script,
-            origin,
-            covers,
-            quiet,
-            is_required: false,
-            needs_named_roles: false,
-            seed: rng.random(),
-        })
+        Some(Turn::searched(script, quiet, rng.random()))
     }
 
     /// A script of the neediest family that has one that `fits`.
@@ -197,9 +215,11 @@ impl Scheduler for Search<'_> {
         let fits = |turn: &Turn| turn.quiet + turn.script.length() <= situation.time_left;
         let is_rounds_turn = self.turns % ROUNDS_SHARE == ROUNDS_SHARE - 1;
         (round.clone().filter(|turn| turn.is_required))
+            .or_else(|| self.idle_stretch(situation))
             .or_else(|| self.missing_kind(situation.time_left).filter(|_| owes_kinds))
             .or_else(|| round.clone().filter(|_| is_rounds_turn))
-            .or_else(|| self.sequence(situation).map(|turn| self.aimed(turn, situation)))
+            .or_else(|| self.leaders_in_turn(situation))
+            .or_else(|| self.sequence(situation).map(|turn| self.with_stalls(self.aimed(turn, situation))))
             .or_else(|| self.missing_kind(Duration::ZERO).filter(|turn| owes_kinds || fits(turn)))
             .or(round)
     }

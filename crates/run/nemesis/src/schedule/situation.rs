@@ -46,15 +46,16 @@ impl<'a> Situation<'a> {
     }
 }
 
-/// Whether all of the script's faults fall on its roles.
+/// Whether all of the script's faults fall on its roles, and it leaves the other shards their load.
 pub(crate) fn keeps_to_its_shard(script: &Script) -> bool {
-    script.steps.iter().all(|Step { fault, .. }| {
-        // To cut a node off from the rest leaves their own links alone.
-        let is_own = |name: &String| {
-            script.roles.contains_key(name) || name == Names::REST && fault.groups().len() > 1
-        };
-        fault.kind() != FaultKind::Action && fault.groups().iter().all(|names| names.0.iter().all(is_own))
-    })
+    script.idle_time().is_zero()
+        && script.steps.iter().all(|Step { fault, .. }| {
+            // To cut a node off from the rest leaves their own links alone.
+            let is_own = |name: &String| {
+                script.roles.contains_key(name) || name == Names::REST && fault.groups().len() > 1
+            };
+            fault.kind() != FaultKind::Action && fault.groups().iter().all(|names| names.0.iter().all(is_own))
+        })
 }
 
 pub(crate) fn damages_a_disk(plan: &Plan, script: &Script) -> bool {

@@ -144,12 +144,14 @@ impl Watchdog {
         timeout(SILENCE_TIMEOUT, logged).await.is_ok_and(|logged| logged.is_some())
     }
 
-    /// Ends `step`'s holds, and starts or resumes the nodes that no other step holds back. `None` if there are none.
+    /// Ends `step`'s holds, and starts or resumes the members that no other step holds back. `None` if there are none.
     pub async fn release(&self, step: usize) -> Option<Evidence> {
         let mut held = self.holds.held_nodes();
         held.retain(|node| self.holds.of(step, *node).is_some());
         let _locks = self.lock(&held).await;
-        let revivals = self.holds.release(step);
+        let (mut revivals, members) = (self.holds.release(step), self.desired.topology().members);
+        revivals.values_mut().for_each(|nodes| nodes.retain(|node| members.contains(node)));
+        revivals.retain(|_, nodes| !nodes.is_empty());
         let pieces = join_all(revivals.iter().map(|(revival, nodes)| self.revive(*revival, nodes))).await;
         (!pieces.is_empty()).then(|| together(pieces))
     }

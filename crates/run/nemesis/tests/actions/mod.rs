@@ -33,6 +33,29 @@ async fn with_steps(steps: &str) -> Run {
     run
 }
 
+/// The heal of an optional removal gives up, so the node is still out when the next step comes.
+#[tokio::test(start_paused = true)]
+async fn the_heal_of_a_kill_or_a_pause_does_not_start_a_removed_member() {
+    let (n1, n2) = (NodeId(0), NodeId(1));
+    for (fault, heal) in [("kill", Action::Start), ("pause", Action::Resume)] {
+        let steps = format!(
+            "{{ at = '0s', until = '1s', within = '1s', fault.action = {{ name = 'remove-member', nodes = 'n2' }} }},
+             {{ at = '10s', until = '11s', fault.{fault} = 'n1 n2' }}"
+        );
+        let actions = "add-member = {}\nremove-member = {}";
+        let run =
+            Run::new(&format!("{}optional = true\n[store.actions]\n{actions}", script("", &steps))).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| facts.topology.as_ref().is_some_and(|now| !now.members.contains(&n2))).await;
+        run.model.facts().ignores_actions = true;
+        run.model.until(|facts| facts.victims_of(&heal).iter().any(|nodes| nodes.contains(&n1))).await;
+        assert_eq!(run.model.facts().states[&n2], State::Stopped, "{fault}");
+        run.model.facts().ignores_actions = false;
+        assert_eq!(run.run_to_end(nemesis).await.invalid_reasons(&run.plan), [""; 0], "{fault}");
+        assert!(run.model.facts().is_healthy(), "{fault}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_removed_member_is_not_restarted_until_the_heal_has_added_it_with_an_empty_disk() {
     let run = with_action("remove-member", "n2", "30m").await;

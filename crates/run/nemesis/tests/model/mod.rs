@@ -237,6 +237,7 @@ impl Facts {
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
             Action::Flush => unreachable!("only the controller asks for it"),
+            Action::StallThreads { .. } => unreachable!("these plans are for the real engine"),
             Action::Command(sandbox::NodeCommand::ProbePrelude) => return self.restoring != Some(node),
             Action::Configure(_) | Action::Command(_) => return true,
             Action::SetClockRate { percent } => {
@@ -343,6 +344,7 @@ impl Cluster for Model {
                     || state == sandbox::HoldState::Released
             }
             Condition::Running | Condition::CpuStarved => facts.states[node] == State::Running,
+            Condition::ThreadStalled => false,
             Condition::Dead => matches!(facts.states[node], State::Stopped | State::Exited(_)),
             Condition::Paused => facts.states[node] == State::Paused,
             Condition::Clock(clock) => facts.states[node] == State::Running && facts.clocks[node] == clock,

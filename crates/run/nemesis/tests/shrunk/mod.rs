@@ -84,3 +84,15 @@ async fn an_action_that_was_abandoned_after_its_first_node_confirms_no_fix() {
     run.model.facts().never_ready = false;
     assert_passes_and_misses(&run, &run.run_to_end(nemesis).await.journal, "abandoned at n2");
 }
+
+/// The original plan would have skipped the episode, since its node might be the leader.
+#[tokio::test(start_paused = true)]
+async fn a_power_loss_that_was_allowed_only_on_a_follower_needs_a_known_leader() {
+    for (targets, leaders, is_injected) in [("follower", 1, true), ("follower", 0, false), ("one", 0, true)] {
+        let script = script("F = 'follower'", &step(0, 200, "power-loss = 'F'"));
+        let run = Run::new(&format!("tune.power-loss.targets = ['{targets}']\n{script}{AS_SHRUNK}")).await;
+        run.model.facts().leaders.truncate(leaders);
+        let journal = run.run_once().await;
+        assert_eq!(journal.injections().any(|it| it.is_confirmed()), is_injected, "{targets} {leaders}");
+    }
+}

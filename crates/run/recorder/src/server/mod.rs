@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coordination::{Dir, Role, RoleContext};
+use futures::future::BoxFuture;
 use record::{CHUNK_BYTES, FrameNo, Stream};
 use rpc::Link;
 use serde::{Deserialize, Serialize};
@@ -49,14 +50,14 @@ pub struct Settings {
 }
 
 /// Runs a recorder for as long as it holds its lease.
-pub async fn serve(context: RoleContext) -> Result<()> {
-    serve_from(Folder::new(context.folder.clone()), true, context).await
+pub fn serve(context: RoleContext) -> BoxFuture<'static, Result<()>> {
+    Box::pin(serve_from(Folder::new(context.folder.clone()), true, context))
 }
 
 /// As [`serve`], with no thread, for a paused clock. The files are not synced or audited, since they are of no use once the
 /// simulation's process has died. Each append takes 1 ms of simulated time.
-pub async fn serve_in_simulation(context: RoleContext) -> Result<()> {
-    serve_from(Folder::unsynced(context.folder.clone()), false, context).await
+pub fn serve_in_simulation(context: RoleContext) -> BoxFuture<'static, Result<()>> {
+    Box::pin(serve_from(Folder::unsynced(context.folder.clone()), false, context))
 }
 
 async fn serve_from(disk: Folder, blocks: bool, context: RoleContext) -> Result<()> {

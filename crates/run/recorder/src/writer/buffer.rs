@@ -37,6 +37,8 @@ struct State {
     kept_bytes: usize,
     last_cut: Instant,
     commits_at_once: bool,
+    /// If set, frames are cut a whole number of commit intervals after this.
+    origin: Option<Instant>,
     closed_at: Option<Time>,
     stopped: Option<Stopped>,
     waits_us: Histogram<u64>,
@@ -60,6 +62,7 @@ impl WriteBuffer {
             kept_bytes: 0,
             last_cut: Instant::now(),
             commits_at_once: false,
+            origin: None,
             closed_at: None,
             stopped: None,
             waits_us: Histogram::new_with_max(3_600_000_000, 2).expect("an hour, to two digits, is valid"),
@@ -82,6 +85,10 @@ impl WriteBuffer {
 
     pub fn commit_at_once(&self) {
         lock(&self.state).commits_at_once = true;
+    }
+
+    pub fn align(&self, origin: Instant) {
+        lock(&self.state).origin = Some(origin);
     }
 
     /// Writes something that nobody waits for. Once the stream has stopped it is dropped, and the
@@ -139,6 +146,7 @@ impl WriteBuffer {
         let idle = state.totals.acknowledged.frame == state.encoder.open_frame();
         let commit_interval = if state.commits_at_once { Duration::ZERO } else { commit_interval };
         let due = state.last_cut + if state.awaited.is_some() { commit_interval } else { linger };
+        let due = state.origin.map_or(due, |origin| nearest(due, origin, commit_interval));
         let next = match state.closed_at {
             Some(at) if idle => Next::Close { end: state.totals.acknowledged, at },
             _ if !idle || state.encoder.open_bytes() == 0 => Next::Wait(None),
@@ -215,6 +223,13 @@ impl WriteBuffer {
     }
 }
 
+/// The instant nearest to `due` that is a whole number of `step`s from `origin`.
+fn nearest(due: Instant, origin: Instant, step: Duration) -> Instant {
+    let latest = due + step / 2;
+    let past = (latest - origin).as_nanos().checked_rem(step.as_nanos()).unwrap_or(0);
+    latest - Duration::from_nanos(past as u64)
+}
+
 impl State {
     fn check(&self) -> Result<(), Stopped> {
         self.stopped.clone().or(self.closed_at.map(|_| Stopped::Closed)).map_or(Ok(()), Err)
@@ -262,4 +277,25 @@ pub enum Stopped {
 pub(super) struct Progress {
     pub acknowledged: FrameNo,
     pub stopped: Option<Stopped>,
+}
+
+#[cfg(test)]
+mod tests {
+    use record::{CHUNK_BYTES, StreamId};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_aligned_commit_is_due_at_the_nearest_step_from_its_origin() {
+        let (ms, now) = (Duration::from_millis, Instant::now());
+        let buffer = WriteBuffer::new(Encoder::new(Stream { id: StreamId(0), salt: 7 }, 0..1, CHUNK_BYTES));
+        let (sent, received) = (clock::Local(0), clock::Local(0));
+        let exchange = clock::Exchange { sent, received, stamp: Time(0), leap_ns: 0 };
+        buffer.write_awaited(|encoder| encoder.exchange(exchange)).unwrap();
+        for (origin_ago, due_in) in [(20, 20), (23, 17), (37, 23)] {
+            buffer.align(now - ms(origin_ago));
+            let next = buffer.turn(Policy { commit_interval: ms(20), ..Policy::default() }).unwrap();
+            assert!(matches!(next, Next::Wait(Some(due)) if due == now + ms(due_in)), "{origin_ago}");
+        }
+    }
 }

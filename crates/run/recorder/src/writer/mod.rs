@@ -16,7 +16,7 @@ use clock::{Clock, Exchange, Local};
 use coordination::{RoleContext, RoleName, watch};
 use history::{OpId, Time};
 use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Overdue, Position, Start, Stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::buffer::{Progress, WriteBuffer};
@@ -121,6 +121,11 @@ impl Writer {
     /// From now on a frame that is awaited waits only for the one before it, and not for the commit interval.
     pub fn commit_at_once(&self) {
         self.buffer.commit_at_once();
+    }
+
+    /// From now on commits are made a whole number of commit intervals after `origin`, which must be at least one ago.
+    pub fn align(&self, origin: Instant) {
+        self.buffer.align(origin);
     }
 
     /// Writes the start of a worker's next operation. Its request may be sent only once the stream is

@@ -8,55 +8,35 @@ use history::count;
 use node_model::Observation;
 use sim_supervisor::{HeldPackets, NodeIndex, Simulation};
 
+use super::Node;
+
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 
-#[derive(Default)]
-pub struct Resetter {
-    /// The fault in force, and when it next resets connections.
-    repeating: Option<(Resets, Instant)>,
-    /// How many of the store's connections were reset since the fault was last injected.
-    aborted: u64,
-}
-
-impl Resetter {
-    pub fn start(
+impl Node {
+    pub(super) fn start_resets(
         &mut self,
         simulation: &mut Simulation,
-        node: NodeIndex,
         resets: Resets,
         now: Instant,
     ) -> Result<Evidence> {
         ensure!(resets.every >= MIN_INTERVAL, "connections can be reset at most every {MIN_INTERVAL:?}");
-        (self.repeating, self.aborted) = (Some((resets, now)), 0);
-        self.repeat(simulation, node, now)?;
-        Ok(match simulation.reset_connections(node, resets.of_nodes, resets.of_clients)? {
+        self.resets.begin();
+        self.reset_connections(simulation, resets, now)?;
+        Ok(match simulation.reset_connections(self.index, resets.of_nodes, resets.of_clients)? {
             0 => Evidence::confirmed("none of those connections is left"),
             left => Evidence::unconfirmed(format!("the store still had {}", count(left, "connection"))),
         })
     }
 
-    pub fn repeat(&mut self, simulation: &mut Simulation, node: NodeIndex, now: Instant) -> Result<()> {
-        let Some((resets, _)) = self.repeating else { return Ok(()) };
-        self.repeating = now.checked_add(resets.every).map(|due| (resets, due));
-        self.aborted = self.aborted.saturating_add(simulation.reset_connections(
-            node,
-            resets.of_nodes,
-            resets.of_clients,
-        )?);
+    pub(super) fn reset_connections(
+        &mut self,
+        simulation: &mut Simulation,
+        resets: Resets,
+        now: Instant,
+    ) -> Result<()> {
+        let aborted = simulation.reset_connections(self.index, resets.of_nodes, resets.of_clients)?;
+        self.resets.note_round(resets, aborted, now);
         Ok(())
-    }
-
-    pub fn stop(&mut self) -> Evidence {
-        self.repeating = None;
-        Evidence::confirmed("no more connections are reset")
-    }
-
-    pub fn next_reset(&self) -> Option<Instant> {
-        self.repeating.map(|(_, due)| due)
-    }
-
-    pub fn probe(&self) -> Evidence {
-        Evidence::new(self.aborted > 0, format!("the store lost {}", count(self.aborted, "connection")))
     }
 }
 

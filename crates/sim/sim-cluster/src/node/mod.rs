@@ -10,6 +10,7 @@ mod disk;
 mod exits;
 mod log_file;
 mod operator;
+mod stalls;
 mod store;
 mod throttle;
 
@@ -26,6 +27,7 @@ use fault_protocol::{
 use history::NodeId;
 use node_model::Observation;
 use node_model::log::{Log, LogFile as _};
+use node_model::resets::ResetSchedule;
 use node_model::triggers::Triggers;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -33,7 +35,6 @@ use results::health::{Cause, Problem};
 use sim_supervisor::{Damage, DiskSpec, Event, NodeIndex, Simulation};
 
 use self::clocks::Clocks;
-use self::connections::Resetter;
 use self::disk::Disk;
 use self::exits::{ExitLog, exit_status};
 use self::log_file::LogFile;
@@ -73,7 +74,7 @@ pub struct Node {
     pub disk: Disk,
     clocks: Clocks,
     throttle: Throttle,
-    resetter: Resetter,
+    resets: ResetSchedule,
     triggers: Triggers,
     /// How many triggers have fired.
     pub firings: u64,
@@ -91,7 +92,7 @@ impl Node {
         machine.cpus = cores.map_or(machine.cpus, |cores| cores.get().min(MAX_CORES) as u8);
         let (simulation, mut random) = (&mut world.simulation, ChaCha8Rng::seed_from_u64(world.seed));
         random.set_stream(FIRST_STREAM + u64::from(id.0));
-        let index = simulation.add_node(machine)?;
+        let index = world.vacant.remove(&id).map_or_else(|| simulation.add_node(machine), Ok)?;
         let mut node = Node {
             id,
             index,
@@ -104,7 +105,7 @@ impl Node {
             disk: Disk::new(index),
             clocks: Clocks::default(),
             throttle: Throttle::default(),
-            resetter: Resetter::default(),
+            resets: ResetSchedule::default(),
             triggers: Triggers::default(),
             firings: 0,
             problems: Vec::new(),
@@ -200,7 +201,7 @@ impl Node {
         let throttle = self.throttle.next_switch().filter(|_| self.store.is_running());
         let alarms = [
             self.clocks.next_jump,
-            self.resetter.next_reset(),
+            self.resets.next_reset(),
             self.triggers.hold.limit(),
             self.store.next_check(),
         ];
@@ -214,8 +215,8 @@ impl Node {
         if is_due(self.clocks.next_jump) {
             self.clocks.strobe(simulation, self.index, now)?;
         }
-        if is_due(self.resetter.next_reset()) {
-            self.resetter.repeat(simulation, self.index, now)?;
+        if let Some(resets) = self.resets.take_due(now) {
+            self.reset_connections(simulation, resets, now)?;
         }
         if is_due(self.triggers.hold.limit()) {
             self.end_hold(simulation)?;
@@ -305,6 +306,7 @@ impl Node {
             Action::SetCpuShare { percent } => {
                 self.throttle.set(simulation, index, percent, self.store.is_running(), now)
             }
+            Action::StallThreads { longest } => stalls::set(simulation, index, longest),
             // Each of these two is answered by the probe that follows it.
             Action::SetClock(setting) => {
                 self.clocks.set(simulation, index, setting, now).map(|()| unprobed())
@@ -312,8 +314,8 @@ impl Node {
             Action::SetClockRate { percent } => {
                 self.clocks.set_rate(simulation, index, percent).map(|()| unprobed())
             }
-            Action::ResetConnections(resets) => self.resetter.start(simulation, index, resets, now),
-            Action::StopResets => Ok(self.resetter.stop()),
+            Action::ResetConnections(resets) => self.start_resets(simulation, resets, now),
+            Action::StopResets => Ok(self.resets.stop()),
             Action::Flush => {
                 Ok(simulation.flush(index).map(|()| Evidence::confirmed("the disk is flushed"))?)
             }
@@ -334,7 +336,10 @@ impl Node {
     pub fn probe(&mut self, simulation: &mut Simulation, condition: Condition) -> Result<Observation> {
         if !matches!(
             condition,
-            Condition::DiskFaultMet(_) | Condition::ConnectionsReset | Condition::Hold { .. }
+            Condition::DiskFaultMet(_)
+                | Condition::ConnectionsReset
+                | Condition::Hold { .. }
+                | Condition::ThreadStalled
         ) {
             self.end_hold(simulation)?;
         }
@@ -344,9 +349,10 @@ impl Node {
             Condition::Dead => self.probe_dead(simulation)?.into(),
             Condition::Paused => self.probe_paused(simulation)?.into(),
             Condition::CpuStarved => self.throttle.probe(&state),
+            Condition::ThreadStalled => stalls::probe(simulation, index)?.into(),
             Condition::Clock(setting) => self.clocks.probe(simulation, index, setting, state)?,
             Condition::ClockRate { percent } => self.clocks.probe_rate(simulation, index, percent, state)?,
-            Condition::ConnectionsReset => self.resetter.probe().into(),
+            Condition::ConnectionsReset => self.resets.probe().into(),
             Condition::DiskFaultMet(kind) => {
                 evidence_of_disk_fault(kind, simulation.disk_fault_met(index, kind)?).into()
             }

@@ -6,7 +6,6 @@ use node_model::command::{keep_end, outcome};
 use sim_supervisor::{GuestId, Simulation, Stream};
 
 use super::Node;
-use super::store::Preparation;
 
 /// A command beside the running store, with which it is paused or killed.
 pub struct SideCommand {
@@ -29,20 +28,15 @@ impl Node {
                     .cancel_command(simulation)
                     .map(|()| Evidence::confirmed("the command was killed"));
             }
-            NodeCommand::ProbePrelude if self.store.prelude.is_some() => {
-                return Ok(Evidence::unconfirmed("a restore or a repair has yet to succeed"));
-            }
-            NodeCommand::ProbePrelude => return Ok(Evidence::confirmed("no restore or repair is due")),
+            NodeCommand::ProbePrelude => return Ok(self.store.preparation.probe_prelude()),
             NodeCommand::Restore(command) => (self.wipe(simulation)?, command),
-            NodeCommand::Repair(_)
-                if matches!(self.store.preparation, Preparation::Due | Preparation::Begun) =>
-            {
-                return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
-            }
-            NodeCommand::Repair(command) => (self.probe_dead(simulation)?, command),
+            NodeCommand::Repair(command) => match self.store.preparation.refusal_of_a_repair() {
+                Some(refusal) => return Ok(refusal),
+                None => (self.probe_dead(simulation)?, command),
+            },
         };
         if evidence.confirmed {
-            self.store.prelude = Some(prelude);
+            self.store.preparation.set_prelude(prelude);
         }
         Ok(evidence)
     }

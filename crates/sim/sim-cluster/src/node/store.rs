@@ -1,17 +1,14 @@
 //! The store of a node: prepared, started, paused, stopped, or exited by itself.
-//!
-//! The plan's `init` command, a restore or a repair takes the store's place until it has succeeded, so faults reach it and its
-//! failure is the node's exit. Its writes are synced before the store starts, and an interrupted one starts again: on an
-//! empty disk, unless it is a repair.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use fault_protocol::{Circumstance, Configuration, Evidence, ExitStatus, FILES, State, UNPACK_DISK};
+use fault_protocol::{Configuration, Evidence, ExitStatus, FILES, State, UNPACK_DISK};
 use node_model::orphans::{self, Orphans, StopRequest};
-use node_model::processes::describe_names;
+use node_model::preparation::Preparation;
+use node_model::processes::{describe_names, evidence_of_kill};
 use results::DeviationKind;
 use sim_supervisor::{GuestId, GuestSpec, NodeIndex, ProcessEntry, Role, Simulation};
 
@@ -30,22 +27,8 @@ pub struct Store {
     unpacks_a_disk: bool,
     command: Vec<String>,
     env: BTreeMap<String, String>,
-    /// A restore or a repair, which takes the place of `init` until it has succeeded.
-    pub prelude: Option<Vec<String>>,
     pub preparation: Preparation,
-    /// Whether the `prelude` is a repair that has been interrupted. Its work may be done, and a repetition may then fail.
-    may_fail_prelude: bool,
     run_state: RunState,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Preparation {
-    #[default]
-    Due,
-    Begun,
-    Done,
-    /// The disk has been prepared, and a repair has begun.
-    Repairing,
 }
 
 #[derive(Default)]
@@ -94,7 +77,7 @@ impl Store {
 
     /// Whether what runs, or ran last, is a command that takes the store's place.
     pub fn is_preparing(&self) -> bool {
-        self.preparation != Preparation::Done
+        !self.preparation.is_done()
     }
 
     pub fn is_terminating(&self) -> bool {
@@ -136,17 +119,10 @@ impl Node {
             simulation.set_outage(self.index, false)?;
             self.disk.rewrite_outdated(simulation)?;
             self.triggers.observe_start(self.now(simulation));
-            let store = &mut self.store;
-            store.may_fail_prelude =
-                store.preparation == Preparation::Repairing && store.state() == State::Stopped;
-            store.preparation = match store.preparation {
-                done if store.prelude.is_none() && (done == Preparation::Done || store.init.is_empty()) => {
-                    Preparation::Done
-                }
-                Preparation::Due => Preparation::Begun,
-                Preparation::Begun => self.disk.wipe(simulation).map(|_| Preparation::Begun)?,
-                Preparation::Done | Preparation::Repairing => Preparation::Repairing,
-            };
+            let (has_init, state) = (!self.store.init.is_empty(), self.store.state());
+            if self.store.preparation.begin_start(has_init, &state) {
+                drop(self.disk.wipe(simulation)?);
+            }
             self.launch(simulation)?;
         }
         self.probe_running(simulation)
@@ -154,13 +130,10 @@ impl Node {
 
     fn launch(&mut self, simulation: &mut Simulation) -> Result<()> {
         simulation.take_io_error(self.index)?;
-        let store = &self.store;
-        let (command, what) = match &store.prelude {
-            Some(command) => (command, format!("the command `{:.200}`", command.join(" "))),
-            None if store.is_preparing() => (&store.init, "the init command".to_owned()),
-            None => (&store.command, "the store".to_owned()),
-        };
-        let guest = simulation.spawn(store.guest_spec(self.index, command, store.prelude.is_some()))?;
+        let (store, what) = (&self.store, self.store.preparation.describe());
+        let prelude = store.preparation.prelude();
+        let command = prelude.unwrap_or(if store.is_preparing() { &store.init } else { &store.command });
+        let guest = simulation.spawn(store.guest_spec(self.index, command, prelude.is_some()))?;
         simulation.close_stdin(guest);
         let incarnation = Incarnation { guest, paused_after: None, stop_request: None, orphans: None };
         self.store.run_state = RunState::Alive(Box::new(incarnation));
@@ -182,17 +155,10 @@ impl Node {
 
     pub(super) fn kill(&mut self, simulation: &mut Simulation) -> Result<Evidence> {
         let victims = simulation.list_processes(self.index)?;
-        let already = self.store.alive().is_none().then(|| self.store.state().describe());
+        let already = self.store.alive().is_none().then(|| self.store.state());
         self.stop(simulation)?;
         self.note("killed the store");
-        let dead = self.probe_dead(simulation)?;
-        Ok(match already {
-            Some(state) => Evidence::unconfirmed(format!("there was nothing to kill: {state}"))
-                .with(Circumstance::NothingToKill),
-            None if !dead.confirmed => dead,
-            None if victims.is_empty() => Evidence::confirmed(format!("killed at once; {}", dead.detail)),
-            None => Evidence::confirmed(format!("{} killed; {}", describe(&victims), dead.detail)),
-        })
+        Ok(evidence_of_kill(already, names_of(&victims), "killed", self.probe_dead(simulation)?))
     }
 
     /// The simulator has just cut the power, and `loss` is what that did to the disk.
@@ -214,7 +180,7 @@ impl Node {
         if !dead.confirmed {
             return Ok(dead);
         }
-        (self.store.prelude, self.store.preparation) = (None, Preparation::Due);
+        self.store.preparation = Preparation::default();
         self.exits.unpacked_at = None;
         self.disk.wipe(simulation)
     }
@@ -265,9 +231,7 @@ impl Node {
             return self.stop_orphans(simulation);
         }
         let is_preparing = self.store.is_preparing();
-        if is_preparing
-            && matches!(status, ExitStatus::Code(code) if code == 0 || self.store.may_fail_prelude)
-        {
+        if self.store.preparation.is_completed_by(&status) {
             return self.finish_preparation(simulation, status != ExitStatus::Code(0));
         }
         let id = self.note_end(simulation, status.clone())?;
@@ -281,10 +245,10 @@ impl Node {
     fn finish_preparation(&mut self, simulation: &mut Simulation, has_failed: bool) -> Result<()> {
         self.stop(simulation)?;
         simulation.flush(self.index)?;
-        if self.store.unpacks_a_disk && self.store.prelude.is_none() {
+        if self.store.unpacks_a_disk && self.store.preparation.prelude().is_none() {
             self.exits.unpacked_at = Some(simulation.now());
         }
-        (self.store.prelude, self.store.preparation) = (None, Preparation::Done);
+        self.store.preparation.finish();
         if let Err(error) = self.launch(simulation) {
             self.note(format_args!("{error:#}"));
             self.store.run_state = RunState::Exited(format!("{error:#}"));
@@ -358,10 +322,14 @@ impl Node {
 }
 
 pub fn describe(processes: &[ProcessEntry]) -> String {
+    describe_names(names_of(processes))
+}
+
+fn names_of(processes: &[ProcessEntry]) -> Vec<String> {
     let name = |process: &ProcessEntry| {
         Path::new(&process.program).file_name().unwrap_or_default().display().to_string()
     };
-    describe_names(processes.iter().map(name).collect())
+    processes.iter().map(name).collect()
 }
 
 /// The node's processes at one instant.

@@ -11,6 +11,7 @@ use crate::clock::Deadline;
 use crate::context::RAX;
 use crate::files::FileId;
 use crate::process::{FutexKey, Pid};
+use crate::stalls::Point;
 
 const SYSCALL_BYTES: u64 = 2;
 
@@ -40,16 +41,22 @@ impl Kernel {
         self.thread_mut().call.as_mut().expect("the current thread is in a call")
     }
 
+    pub(crate) fn count_calls(&mut self, calls: u32) {
+        self.counters.calls += u64::from(calls);
+        self.node_mut().state.calls += u64::from(calls);
+    }
+
     pub(crate) fn begin_call(&mut self) {
-        self.counters.calls += 1;
-        self.node_mut().state.calls += 1;
+        self.count_calls(1);
         let thread = self.thread_mut();
         let number = thread.context.registers[RAX] as u32;
         (thread.call, thread.cycles) = (Some(Call { number, ..Call::default() }), 0);
         if number != Sysno::sched_yield as u32 {
             thread.spins = 0;
         }
-        self.attempt_call();
+        if !self.may_stall(Point::BeforeCall, number) {
+            self.attempt_call();
+        }
     }
 
     pub(crate) fn attempt_call(&mut self) {
@@ -86,12 +93,16 @@ impl Kernel {
             Err(stop) => return self.end_if_failed(name, Err(stop)),
         };
         if is_alive {
+            let number = self.call().number;
             self.end_call(id);
             if let Some(result) = result {
                 self.context().registers[RAX] = result;
             }
             if !is_interrupted {
                 self.restore_signal_mask();
+                if result.is_some() {
+                    self.may_stall(Point::AfterCall, number);
+                }
             }
         }
         self.record(name, arguments, result.unwrap_or(0));

@@ -212,7 +212,9 @@ impl Kernel {
         match self.find(Viewer { node, process: None }, path)? {
             place if self.is_directory(&place) => fail(EISDIR),
             Place::Disk(inode) => {
-                Ok(self.fs_of(inode).read(inode.ino, offset.min(self.size_of(inode)), PIECE_BYTES))
+                let mut bytes =
+                    self.fs_of(inode).read(inode.ino, offset.min(self.size_of(inode)), PIECE_BYTES);
+                self.show_mapped_stores(inode, offset, &mut bytes).map(|()| bytes)
             }
             Place::Fixed(_) => fail(EXDEV),
         }

@@ -58,19 +58,24 @@ impl Kernel {
     pub(crate) fn sync_inode(&mut self, inode: Inode, handle: Handle) -> Outcome {
         match self.call().sync {
             _ if inode.volume != Volume::Disk => return Ok(0),
-            SyncState::Answered(outcome) => return Ok(outcome.map(|()| 0)?),
+            SyncState::Answered(outcome) => {
+                self.observe_end_of_sync(outcome.is_err());
+                return Ok(outcome.map(|()| 0)?);
+            }
             SyncState::NotBegun => {
                 self.save_mapped_stores(inode, 0..u64::MAX)?;
                 let verb = if self.is_directory(&Place::Disk(inode)) { "fsyncdir" } else { "fsync" };
                 let (operation, thread) =
                     (self.operation(inode, verb, &[(inode.ino, None)]), self.current.thread);
                 self.call_mut().sync = SyncState::Begun;
+                self.observe_sync(Some(&Place::Disk(inode)));
                 if let Some(due) = self.disk_of(inode).sync(operation, inode.ino, handle, Some(thread)) {
                     self.timers.set(nanos(due), Timer::SyncDue(inode.node));
                 }
             }
             _ => {}
         }
+        self.end_naps_for_sync();
         self.wait_uninterruptibly(NEVER)
     }
 
@@ -95,6 +100,7 @@ impl Kernel {
                 (self.now + nanos(self.node().spec.disk.sync_latency[1]), self.volume(node, Volume::Disk));
             let (until, slow_due) = (disk.fs.last_seq(), due + disk.meet_slow_disk().map_or(0, nanos));
             self.call_mut().sync = SyncState::OfAll { until, due, slow_due };
+            self.observe_sync(None);
             return self.wait_uninterruptibly(due);
         };
         let (now, disk) = (self.now, self.volume(node, Volume::Disk));
@@ -107,6 +113,7 @@ impl Kernel {
         } else {
             disk.sync_all(until)
         }
+        self.observe_end_of_sync(has_failed);
         ensure(!has_failed, EIO).map(|()| 0)
     }
 

@@ -8,6 +8,7 @@ use sim_loader::Sites;
 use sim_protocol::NodeIndex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::missing::MissingFiles;
 use super::volumes::MOUNTS;
 use super::{Inode, Place, Viewer, Volume, join};
 use crate::abi::Outcome;
@@ -46,6 +47,7 @@ pub enum Device {
 pub struct HostFiles {
     entries: BTreeMap<Vec<u8>, Option<HostEntry>>,
     sites: BTreeMap<Vec<u8>, Option<Rc<Sites>>>,
+    pub missing: MissingFiles,
 }
 
 impl Place {

@@ -18,7 +18,7 @@ const TREES: [&str; 4] = ["/proc", "/sys", "/dev", "/etc/localtime"];
 /// What every process claims to have in memory.
 const RESIDENT_PAGES: u64 = 4096;
 
-const NODE_FILES: [&str; 27] = [
+const NODE_FILES: [&str; 28] = [
     "/dev/fd",
     "/dev/null",
     "/dev/random",
@@ -34,6 +34,7 @@ const NODE_FILES: [&str; 27] = [
     "/etc/passwd",
     "/etc/resolv.conf",
     "/proc/cpuinfo",
+    "/proc/filesystems",
     "/proc/loadavg",
     "/proc/meminfo",
     "/proc/self",
@@ -109,6 +110,7 @@ impl Kernel {
                 let entry = |cpu| format!("processor\t: {cpu}\nmodel name\t: {}\n\n", cpu::BRAND);
                 text((0..cpus).map(entry).collect::<String>())
             }
+            "/proc/filesystems" => text("nodev\tproc\nnodev\ttmpfs\n\text4\n"),
             "/proc/loadavg" => text("0.00 0.00 0.00 1/1 1\n"),
             "/proc/meminfo" => {
                 let (total, free) = (MEMORY_BYTES >> 10, MEMORY_BYTES >> 11);

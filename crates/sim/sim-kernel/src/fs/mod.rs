@@ -11,6 +11,7 @@ mod durability;
 mod fixed;
 mod invented;
 mod locks;
+mod missing;
 mod names;
 mod open;
 mod paths;

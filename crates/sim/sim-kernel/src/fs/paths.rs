@@ -122,6 +122,9 @@ impl Kernel {
                 here = above.pop().unwrap_or(here);
             } else if name != b"." {
                 let Some(child) = self.child(viewer, &here, &name) else {
+                    if let (Place::Fixed(directory), Some(_)) = (&here, viewer.process) {
+                        self.host_files.missing.note(&directory.path, &name, names.iter().rev());
+                    }
                     ensure(names.is_empty(), ENOENT)?;
                     return Ok(Walk { parent: here, name, found: None, ends_with_slash });
                 };

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use libc::{PROT_EXEC, PROT_READ};
-use sim_loader::{CallShape, Replaced, Sites};
+use sim_loader::{CallShape, PAGE, Replaced, Sites};
 use sim_protocol::Event;
 
 use super::areas::{Area, Backing};
@@ -14,30 +14,35 @@ use crate::abi::Outcome;
 use crate::{GUEST_ADDRESSES, Kernel, Source};
 
 pub const BREAKPOINT: u8 = 0xcc;
+/// How a stub's jump into the kernel begins.
+pub const JUMP_THROUGH: [u8; 2] = [0xff, 0x25];
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// A block begins with the address of the kernel's entry. Its first page has no code, since a store near code is slow.
 const STUB_BLOCK_BYTES: u64 = 64 << 10;
+/// Where in a block its stubs count [atomic instructions](super::time_slices).
+pub const STUB_BLOCK_COUNTER: u64 = 8;
 const STUB_BYTES: u64 = 32;
 /// A block of stubs is placed about this far above its first site, and a jump reaches twice as far.
 const STUB_DISTANCE: u64 = 1 << 30;
 
 /// The displacement of an instruction that ends at `next`.
-fn relative(target: u64, next: u64) -> [u8; 4] {
+pub fn relative(target: u64, next: u64) -> [u8; 4] {
     (target.wrapping_sub(next) as u32).to_le_bytes()
 }
 
-fn jump(from: u64, to: u64) -> Vec<u8> {
+pub fn jump(from: u64, to: u64) -> Vec<u8> {
     [&[0xe9][..], &relative(to, from + 5)].concat()
 }
 
 /// The 13 bytes at `from` that enter the kernel, whose address is at `entry`, and return to `resume`.
 fn enter_kernel(from: u64, resume: u64, entry: u64) -> Vec<u8> {
-    let (lea_rcx, jump_through) = ([0x48, 0x8d, 0x0d], [0xff, 0x25]);
-    [&lea_rcx[..], &relative(resume, from + 7), &jump_through, &relative(entry, from + 13)].concat()
+    let lea_rcx = [0x48, 0x8d, 0x0d];
+    [&lea_rcx[..], &relative(resume, from + 7), &JUMP_THROUGH, &relative(entry, from + 13)].concat()
 }
 
 impl Kernel {
     /// The sites of the file that is mapped at an address, and the address's offset in that file.
-    pub(super) fn sites_at(&self, address: u64) -> Option<(&Rc<Sites>, u64)> {
+    pub(crate) fn sites_at(&self, address: u64) -> Option<(&Rc<Sites>, u64)> {
         let area = self.space().layout.areas.at(address)?;
         let Backing::Code(sites) = &area.backing else { return None };
         Some((sites, address.wrapping_sub(area.origin)))
@@ -45,6 +50,7 @@ impl Kernel {
 
     pub(super) fn replace_instructions(&mut self, area: &Area) -> Outcome<()> {
         let Backing::Code(sites) = &area.backing else { return Ok(()) };
+        self.set_call_probes(area);
         self.set_probes(area)?;
         self.write_breakpoints(area, sites.replaced.iter().map(|site| site.offset))?;
         self.set_breakpoints(area)
@@ -104,6 +110,7 @@ impl Kernel {
                 // A restarted call steps back by two bytes, so the stub has a real `syscall` there.
                 let (resume, length) = (stub + 15, u64::from(length));
                 self.context().rip = resume;
+                self.layout().stub_origins.extend([(resume, after), (resume - SYSCALL.len() as u64, call)]);
                 self.note_hit(moved);
                 let back = jump(resume + length, after + length);
                 [enter_kernel(stub, resume, entry), SYSCALL.to_vec(), instruction, back].concat()
@@ -113,8 +120,8 @@ impl Kernel {
         self.write_bytes(site, &jump(site, stub))
     }
 
-    /// Room within a jump of `site`, and before it the address at which the kernel's entry is stored.
-    fn allocate_stub(&mut self, site: u64) -> Outcome<Option<(u64, u64)>> {
+    /// The address of a block, and of room in it within a jump of `site`.
+    pub(super) fn allocate_stub(&mut self, site: u64) -> Outcome<Option<(u64, u64)>> {
         let is_near = |block: u64| block.abs_diff(site) < 2 * (STUB_DISTANCE - STUB_BLOCK_BYTES);
         let layout = self.layout();
         let is_intact =
@@ -133,12 +140,12 @@ impl Kernel {
             return Ok(None);
         };
         let block = range.start;
-        layout.stubs.insert(block, block + 2 * STUB_BYTES);
+        layout.stubs.insert(block, block + PAGE + STUB_BYTES);
         self.map_area(
             Area { range, protection: PROT_READ | PROT_EXEC, backing: Backing::Stubs, origin: 0 },
             Source::Zeros,
         )?;
         self.write_words(block, [self.host.call_entry()])?;
-        Ok(Some((block, block + STUB_BYTES)))
+        Ok(Some((block, block + PAGE)))
     }
 }

@@ -5,10 +5,12 @@
 
 mod areas;
 mod breakpoints;
+mod call_probes;
 mod code;
 mod mapping;
 mod probes;
 mod shared;
+mod time_slices;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +18,8 @@ use libc::EAGAIN;
 use sim_protocol::NodeIndex;
 
 pub use self::areas::{Areas, Backing};
+pub use self::call_probes::CallProbes;
+pub use self::code::JUMP_THROUGH;
 pub use self::probes::ProbedFile;
 pub use self::shared::SharedObjects;
 use crate::abi::{Outcome, ensure};
@@ -53,6 +57,7 @@ pub struct Space {
     pub processes: u32,
     pub runnable: Vec<Pid>,
     pub is_queued: bool,
+    pub naps: crate::naps::Naps,
     /// The program that is mapped when the space first has its turn.
     pub unloaded: Option<Box<Executable>>,
     pub layout: Layout,
@@ -68,6 +73,18 @@ pub struct Layout {
     breakpoints: breakpoints::Breakpoints,
     probed_atomics: probes::ProbedAtomics,
     has_generated_code: bool,
+    // Only a debugger needs the rest.
+    shadows: call_probes::Shadows,
+    /// For each address in a stub at which a thread can wait, the same place in the program's code.
+    stub_origins: BTreeMap<u64, u64>,
+    pub auxiliary: Vec<(u64, u64)>,
+}
+
+impl Layout {
+    /// Where a thread would be if its call had not been rewritten.
+    pub fn outside_stubs(&self, address: u64) -> u64 {
+        self.stub_origins.get(&address).copied().unwrap_or(address)
+    }
 }
 
 impl Kernel {
@@ -92,6 +109,9 @@ impl Kernel {
             breakpoints,
             probed_atomics,
             has_generated_code: false,
+            shadows: Default::default(),
+            stub_origins: BTreeMap::new(),
+            auxiliary: Vec::new(),
         };
         self.add_space(SpaceId::ROOT, node, Some(Box::new(program)), layout)
     }
@@ -113,6 +133,7 @@ impl Kernel {
             processes: 1,
             runnable: Vec::new(),
             is_queued: false,
+            naps: Default::default(),
             unloaded,
             layout,
         });

@@ -128,6 +128,17 @@ impl Kernel {
         Ok(())
     }
 
+    /// Adds what guests have stored through mappings to bytes of the file, and unlike a guest's read leaves the disk as it is.
+    pub(crate) fn show_mapped_stores(&self, inode: Inode, offset: u64, bytes: &mut [u8]) -> Outcome<()> {
+        match self
+            .cache_of(inode)
+            .filter(|it| it.is_writable.get() && offset < REGION_SIZE - bytes.len() as u64)
+        {
+            Some(object) => Ok(self.host.read_shared_pages(object.base + offset, bytes)?),
+            None => Ok(()),
+        }
+    }
+
     /// Shows a write to the file's mappings.
     pub(crate) fn update_mappings(&mut self, inode: Inode, offset: u64, bytes: &[u8]) -> Outcome<()> {
         match self.cache_of(inode).filter(|_| offset < REGION_SIZE - bytes.len() as u64) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fault_protocol::{Effect, HoldScope, Party, Rule};
 use rand::Rng;
-use sim_protocol::{HeldPackets, NodeIndex, SURVEY_BYTES, Transit};
+use sim_protocol::{HeldPackets, NodeIndex, Observed, Passage, SURVEY_BYTES, SentPacket, Transit};
 
 use super::EndId;
 use super::udp::Datagram;
@@ -168,10 +168,12 @@ impl Kernel {
         links.rules = rules;
         for (id, hold) in ended {
             for packet in hold.packets {
-                let (sender, arrival) = (packet.from, self.send_packet(packet));
+                let (sender, passage) = (packet.from, self.send_packet(packet, Observed::Release));
                 let held = self.network.links.held.entry((id, sender)).or_default();
                 held.released += 1;
-                held.delivered_by = held.delivered_by.max(Duration::from_nanos(arrival.unwrap_or(0)));
+                if let Passage::ArrivesAt(arrival) = passage {
+                    held.delivered_by = held.delivered_by.max(arrival);
+                }
             }
         }
     }
@@ -219,15 +221,23 @@ impl Kernel {
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
-        self.send_packet(packet);
+        self.send_packet(packet, Observed::Packet);
     }
 
-    /// Returns when the packet arrives, unless it is dropped or held.
-    fn send_packet(&mut self, packet: Packet) -> Option<Nanos> {
+    fn send_packet(&mut self, packet: Packet, observed_as: fn(SentPacket) -> Observed) -> Passage {
+        let (sender, captured) = (packet.from, self.capture(&packet));
+        let passage = self.route_packet(packet);
+        if let Some(captured) = captured {
+            self.observe(sender, observed_as(SentPacket { passage, ..captured }));
+        }
+        passage
+    }
+
+    fn route_packet(&mut self, packet: Packet) -> Passage {
         self.counters.packets += 1;
         if packet.from == packet.to {
             self.timers.set(self.now, Timer::Arrival(Box::new(packet)));
-            return Some(self.now);
+            return Passage::ArrivesAt(Duration::from_nanos(self.now));
         }
         let [from, to] = [packet.from, packet.to].map(|node| &self.nodes[node].spec);
         let (parties, is_unplugged) = ([from.party, to.party], from.is_offline || to.is_offline);
@@ -236,14 +246,14 @@ impl Kernel {
         match if is_unplugged { Fate::Dropped } else { links.fate(parties, &packet, random) } {
             Fate::Dropped => {
                 state.packets_dropped += 1;
-                None
+                Passage::Dropped
             }
             Fate::Held(id) => {
                 let held = links.held.entry((id, packet.from)).or_default();
                 held.packets += 1;
                 held.resets += u64::from(matches!(packet.payload, Payload::Tcp(_, Segment::Reset)));
-                links.holds.get_mut(&id)?.packets.push(packet);
-                None
+                links.holds.entry(id).and_modify(|hold| hold.packets.push(packet));
+                Passage::Held
             }
             Fate::Sent => {
                 let crossed = cross_standing_links(
@@ -259,7 +269,7 @@ impl Kernel {
                 let arrival = links.last_arrival.entry((packet.from, packet.to)).or_default();
                 *arrival = due.max(*arrival);
                 self.timers.set(*arrival, Timer::Arrival(Box::new(packet)));
-                Some(*arrival)
+                Passage::ArrivesAt(Duration::from_nanos(*arrival))
             }
         }
     }

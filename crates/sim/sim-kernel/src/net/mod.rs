@@ -4,6 +4,7 @@
 //! next retransmission.
 
 mod addresses;
+mod capture;
 mod connection;
 mod info;
 mod link;
@@ -21,6 +22,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use sim_protocol::NodeIndex;
 
 pub use self::addresses::Ports;
+pub use self::capture::ConnectionAddresses;
 pub use self::connection::EndId;
 pub use self::link::Packet;
 use crate::files::{FileId, PipeEnds};

@@ -20,11 +20,11 @@ const MAX_BYTES: usize = 65507;
 const OVERHEAD_BYTES: usize = 768;
 
 pub struct Datagram {
-    from: SocketAddrV4,
-    to: SocketAddrV4,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
     pub bytes: Vec<u8>,
     /// It is ICMP's answer that nothing has the port `from`.
-    is_refusal: bool,
+    pub is_refusal: bool,
 }
 
 #[derive(Default)]

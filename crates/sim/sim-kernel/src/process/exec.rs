@@ -205,6 +205,7 @@ impl Kernel {
             (AT_CLKTCK, 100),
             (AT_MINSIGSTKSZ, super::frames::FRAME_BYTES),
         ];
+        self.space_mut().layout.auxiliary = auxiliary.to_vec();
         let (path, random) = (&path, self.random.guests.random());
         let stack = InitialStack {
             path,

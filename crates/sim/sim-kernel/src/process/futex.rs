@@ -98,6 +98,7 @@ impl Kernel {
     ) -> Outcome {
         if self.call().futex.is_none() {
             ensure(self.read_u32(address)? == expected, EAGAIN)?;
+            self.note_futex_wait(expected);
             self.enqueue_waiter(key, (self.current.thread, bits));
         }
         self.wait_until(deadline, if deadline.is_some() { Restart::Never } else { Restart::IfAsked })
@@ -113,6 +114,7 @@ impl Kernel {
 
     pub(super) fn wake_futex(&mut self, key: FutexKey, most: usize, bits: u32) -> u64 {
         let woken = self.futexes.take(key, most, |waiter| waiter.1 & bits != 0);
+        woken.iter().for_each(|&(thread, _)| self.note_futex_wake(thread));
         woken.iter().for_each(|&(thread, _)| self.complete_call(thread, 0));
         woken.len() as u64
     }

@@ -75,6 +75,7 @@ pub struct Thread {
     pub spins: u32,
     /// How often it has been found in a busy wait since its last call.
     pub cycles: u32,
+    pub stall: crate::stalls::ThreadStall,
     /// Where its id is stored before it first runs.
     pub id_to_store: Option<u64>,
     /// The futex that is cleared when it exits, or 0.
@@ -95,6 +96,7 @@ impl Kernel {
             call: None,
             spins: 0,
             cycles: 0,
+            stall: Default::default(),
             id_to_store: None,
             id_to_clear: 0,
             name: identity::thread_name(program),

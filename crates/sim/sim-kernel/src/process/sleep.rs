@@ -31,9 +31,13 @@ impl Kernel {
 
     pub(crate) fn time_on(&mut self, id: i32) -> Outcome<Nanos> {
         let Some(clock) = self.clock_by_id(id)? else { return Ok(self.process().cpu_time) };
+        self.note_clock_reading();
+        Ok(self.read_clock(clock))
+    }
+
+    pub(crate) fn note_clock_reading(&mut self) {
         let (now, node) = (self.now, self.node_mut());
         node.state.last_clock_reading = Some(node.clocks.reading(now));
-        Ok(node.clocks.read(clock, now))
     }
 
     pub(crate) fn clock_gettime(&mut self, id: i32, address: u64) -> Outcome {
@@ -58,6 +62,9 @@ impl Kernel {
         let (time, is_absolute) = (self.read_time(request, 1)?, flags & TIMER_ABSTIME != 0);
         let deadline = if is_absolute { Deadline { clock, time } } else { self.deadline_after(time) };
         let outcome = self.wait_until(Some(deadline), Restart::Never);
+        if matches!(outcome, Err(Stop::Blocked)) && !is_absolute {
+            self.defer_nap(time);
+        }
         if matches!(outcome, Err(Stop::Interrupted(_))) && !is_absolute {
             self.offer_words(remaining, time_words(self.time_left(), 1))?;
         }

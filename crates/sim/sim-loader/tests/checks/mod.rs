@@ -13,6 +13,7 @@ pub fn check(bytes: &[u8]) -> bool {
         assert!(are_in_order(atomics.iter().map(|site| site.offset).collect()));
     }
     sim_loader::stores(bytes, u64::MAX - 4, &[u64::MAX; 16], 1);
+    sim_loader::MovableAtomic::decode(bytes).and_then(|atomic| atomic.moved(u64::MAX - 4, 1 << 63));
     let Ok(program) = Program::parse(bytes) else { return false };
     let span = program.span();
     assert!(span.start < span.end && span.end <= 1 << 40);

@@ -66,6 +66,20 @@ fn a_busy_wait_is_interrupted_at_the_same_point_in_every_replay() {
 }
 
 #[test]
+fn a_wait_that_counts_its_turns_beside_generated_code_is_preempted_exactly() {
+    let programs = Programs::build(&["scenes"]);
+    let run = |seed| {
+        let mut rig = Rig::of(&programs, 1, seed);
+        (rig.run(0, "scenes counted_wait"), rig.simulation.trace())
+    };
+    for seed in 0..5 {
+        let first = run(seed);
+        assert!(first.0.ends_with("\ncounted"), "{first:?}");
+        assert_eq!(first, run(seed));
+    }
+}
+
+#[test]
 fn stopping_to_look_changes_nothing() {
     let programs = Programs::build(&["scenes"]);
     let trace = |interval| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fault_protocol::Party;
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
-use sim_protocol::{Answer, Report, write_message};
+use sim_protocol::{Answer, Observation, Observed, Report, write_message};
 use sim_supervisor::*;
 
 use crate::rig::{Programs, Rig, SIMULATOR, address, seconds};
@@ -23,6 +23,7 @@ fn report_at(now: Duration) -> Report {
         calls: Vec::new(),
         counters: Counters::default(),
         failure: None,
+        pause: None,
     }
 }
 
@@ -73,6 +74,28 @@ fn a_report_that_cannot_be_true_stops_the_simulator() {
     let failure =
         failure_after(&wrong_answer, "wait", seconds(600), |simulation| simulation.pause(NodeIndex(0)));
     assert!(failure.contains("the wrong kind"), "{failure}");
+}
+
+#[test]
+fn a_pause_that_no_debugger_asked_for_or_that_cannot_be_true_stops_the_simulator() {
+    let done = Report { answer: Some(Answer::Done), ..report_at(Duration::ZERO) };
+    let pause = |observations| Report { pause: Some(observations), ..report_at(Duration::ZERO) };
+    let what = Observed::SyncEnded { thread: 1, has_failed: false };
+    let of_no_node = Observation { time: Duration::ZERO, node: NodeIndex(0), what };
+    let failure = failure_after(&encode(&[pause(Vec::new())]), "wait", seconds(600), run);
+    assert!(failure.contains("no debugger"), "{failure}");
+    for (observations, reason) in [(Vec::new(), "no reason"), (vec![of_no_node], "does not exist")] {
+        let failure = failure_after(
+            &encode(&[done.clone(), pause(observations)]),
+            "wait",
+            seconds(600),
+            |simulation| {
+                sim_debugger::Session::attach(Default::default(), simulation).unwrap();
+                run(simulation)
+            },
+        );
+        assert!(failure.contains(reason), "{failure}");
+    }
 }
 
 #[test]

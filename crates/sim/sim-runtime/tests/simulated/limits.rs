@@ -71,6 +71,15 @@ fn a_loop_with_no_call_ends_the_simulation() {
 }
 
 #[test]
+fn a_loop_that_is_preempted_for_ever_ends_as_a_storm() {
+    let (programs, work_limit) =
+        (Programs::build(&["scenes"]), WorkLimit { burst: 200_000, ..Config::new(1).work_limit });
+    let (failure, _) =
+        failure(&programs, Config { work_limit, ..Config::new(1) }, "scenes counted_wait ever");
+    assert_eq!(failure, Failure::Storm { busiest: "n1".to_owned() });
+}
+
+#[test]
 fn a_storm_ends_at_the_same_point_in_every_replay() {
     let programs = Programs::build(&["scenes"]);
     let end = || {

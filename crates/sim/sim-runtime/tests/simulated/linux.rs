@@ -79,6 +79,11 @@ fn clocks_directories_limits_and_growing_memory() {
 }
 
 #[test]
+fn reads_of_the_clock_from_a_rewritten_site() {
+    behaves_as_on_linux("clock_reads", "", &[]);
+}
+
+#[test]
 fn random_calls_on_files() {
     behaves_as_on_linux("random_files", &sequences(), &[]);
 }

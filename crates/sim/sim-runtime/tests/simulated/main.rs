@@ -2,11 +2,13 @@
 
 mod clients;
 mod cluster;
+mod debugging;
 mod disks;
 mod exactness;
 mod hostile;
 mod limits;
 mod linux;
+mod naps;
 mod network;
 mod nodes;
 mod rig;

@@ -18,12 +18,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etcd::kv::{self, Compare, Request, Txn};
 use etcd::{Method, lease};
-use rpc::Dialer;
+use rpc::{Dialer, Team};
 use tokio::time::timeout;
 
 use self::marker::Marker;
 use self::members::Members;
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Stored, Write};
+use super::key::ROOT;
 use super::{Backend, Error, LeaseId, Revision};
 
 /// The prefix of the heartbeat keys: one for each lease, named by its id. Each holds the TTL in milliseconds,
@@ -89,6 +90,19 @@ impl Backend for Etcd {
             revision: Revision(found.header.revision),
             stored: found.kvs.into_iter().map(stored).collect(),
         })
+    }
+
+    /// Reads one key of each team, and skips the rest, which may be gigabytes.
+    async fn teams(&self) -> Result<Vec<Team>, Error> {
+        let (mut teams, all) = (Vec::new(), format!("{ROOT}teams/"));
+        let mut key = all.clone().into_bytes();
+        loop {
+            let first = kv::Range { key, range_end: kv::prefix_end(&all), limit: 1, ..Default::default() };
+            let Some(found) = self.call(first).await?.kvs.pop().map(stored) else { return Ok(teams) };
+            let name = found.key[all.len()..].split('/').next().unwrap_or_default();
+            teams.extend(name.parse::<Team>());
+            key = kv::prefix_end(&format!("{all}{name}/"));
+        }
     }
 
     async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {

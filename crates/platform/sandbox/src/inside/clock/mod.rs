@@ -4,16 +4,13 @@
 //! But every runtime reads the time through the vDSO. So init traps each `exec` in the node and points the
 //! new program's vDSO at a shim, which adds an offset from a page that they all share. A jump is then one
 //! store to that page, and the shim writes back the time that it gave the store, as evidence. The rate of the
-//! monotonic clock is changed in the same way, and so is the [speed] of all clocks.
+//! monotonic clock is changed in the same way.
 
-#[cfg(target_arch = "x86_64")]
-mod call_sites;
 mod page;
 #[cfg(target_arch = "x86_64")]
 mod rearm;
 #[cfg(target_arch = "x86_64")]
 mod shim;
-mod speed;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
 mod trap;
 #[cfg(target_arch = "x86_64")]
@@ -36,7 +33,7 @@ use super::processes;
 use super::seccomp::Call;
 use super::tracer::Tracer;
 use crate::channel::Observation;
-use crate::{Clock, ClockSpeed, Evidence, State};
+use crate::{Clock, Evidence, State};
 
 /// The most that a pause is lengthened, for a timer that fired early during it.
 const LONGEST_CATCHING_UP: Duration = Duration::from_secs(5);
@@ -76,11 +73,10 @@ pub enum Reach {
 }
 
 impl NodeClock {
-    pub fn new(variable_rate: bool, speed: Option<ClockSpeed>) -> Result<NodeClock> {
-        let variable_rate = variable_rate || speed.is_some();
+    pub fn new(variable_rate: bool) -> Result<NodeClock> {
         let trapper = Trapper::new()?;
         Ok(NodeClock {
-            page: Page::create(trapper.code(), variable_rate, speed)?,
+            page: Page::create(trapper.code(), variable_rate)?,
             trapper,
             setting: Clock::True,
             rate: variable_rate.then(Rate::default),
@@ -247,11 +243,11 @@ impl NodeClock {
 
     #[cfg(target_arch = "x86_64")]
     fn error(&self) -> unconverted::ClockError {
-        let Clocks { drift, speed, .. } = self.page.clocks();
+        let drift = self.page.drift();
         let has_drift = !drift.is_over(page::monotonic_now());
         unconverted::ClockError {
-            is_offset: self.setting != Clock::True || !speed.is_true(),
-            is_drifting: has_drift || !speed.is_true(),
+            is_offset: self.setting != Clock::True,
+            is_drifting: has_drift,
             is_slow: has_drift && drift.rate < 0,
         }
     }

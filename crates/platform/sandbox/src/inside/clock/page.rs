@@ -15,9 +15,7 @@ use nix::sys::time::TimeValLike;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::time::{ClockId, clock_gettime};
 
-use super::drift::{Drift, RATE_BITS};
-use super::speed::Speed;
-use crate::ClockSpeed;
+use super::drift::Drift;
 use crate::inside::processes::Process;
 use crate::inside::uptime;
 
@@ -57,15 +55,6 @@ pub struct State {
     pub rate_witness_given: AtomicI64,
     /// Distinguishes this page from anything else that is mapped at its address.
     identity: AtomicU64,
-    /// The [`Speed`], which never changes.
-    pub speed: AtomicI64,
-    pub wall_origin: AtomicI64,
-    pub monotonic_origin: AtomicI64,
-    /// How the shim converts a wait by itself: the true nanoseconds in one of the node's, with [`RATE_BITS`] fractional
-    /// bits, or 0 if it must not. Then a reading of the monotonic clock, and the true time of that reading.
-    pub wait_scale: AtomicI64,
-    pub wait_reading: AtomicI64,
-    pub wait_reached: AtomicI64,
 }
 
 /// How the node's clocks differ from the true ones.
@@ -74,23 +63,17 @@ pub struct Clocks {
     pub offset: i64,
     pub drift: Drift,
     pub suspended: i64,
-    pub speed: Speed,
 }
 
 impl Clocks {
     /// What the node's form of this wall `clock` reads now.
     pub fn wall(self, clock: ClockId) -> i64 {
-        self.speed.wall.reading(now(clock)).saturating_add(self.offset)
+        now(clock).saturating_add(self.offset)
     }
 
     /// What the node's monotonic clock reads now.
     pub fn monotonic(self) -> i64 {
-        self.speed.monotonic.reading(self.drift.reading(monotonic_now()))
-    }
-
-    /// The true time by which the node's monotonic clock has reached `reading`.
-    pub fn reaches(self, reading: i64) -> i64 {
-        self.drift.reaches(self.speed.monotonic.reaches(reading.into()) as i64)
+        self.drift.reading(monotonic_now())
     }
 }
 
@@ -100,11 +83,10 @@ pub struct Page {
     /// A private copy, since the store can write to the page.
     drift: Drift,
     suspended: i64,
-    speed: Speed,
 }
 
 impl Page {
-    pub fn create(code: &[u8], variable_rate: bool, speed: Option<ClockSpeed>) -> Result<Page> {
+    pub fn create(code: &[u8], variable_rate: bool) -> Result<Page> {
         let mut file = File::create_new(PATH.to_str()?)?;
         file.write_all(code)?;
         file.set_len(2 * SIZE)?;
@@ -116,11 +98,7 @@ impl Page {
         let state =
             unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &file, SIZE as i64)?.cast().as_ref() };
         let suspended = boot_offset();
-        let speed = Speed::new(speed, now(ClockId::CLOCK_REALTIME), monotonic_now())?;
-        let page = Page { state, identity: rand::random(), drift: Drift::default(), suspended, speed };
-        page.state.speed.store(speed.wall.factor, SeqCst);
-        page.state.wall_origin.store(speed.wall.origin, SeqCst);
-        page.state.monotonic_origin.store(speed.monotonic.origin, SeqCst);
+        let page = Page { state, identity: rand::random(), drift: Drift::default(), suspended };
         page.state.variable_rate.store(variable_rate.into(), SeqCst);
         page.state.suspended.store(suspended, SeqCst);
         page.state.identity.store(page.identity, SeqCst);
@@ -152,7 +130,7 @@ impl Page {
     }
 
     pub fn clocks(&self) -> Clocks {
-        Clocks { offset: self.offset(), drift: self.drift, suspended: self.suspended, speed: self.speed }
+        Clocks { offset: self.offset(), drift: self.drift, suspended: self.suspended }
     }
 
     pub fn drift(&self) -> Drift {
@@ -169,7 +147,6 @@ impl Page {
     /// `change` is given a time after every reading that used the old drift, and before any that uses the new.
     pub fn change_drift(&mut self, change: impl FnOnce(Drift, i64) -> Drift) {
         let state = self.state;
-        state.wait_scale.store(0, SeqCst);
         state.drift_sequence.fetch_add(1, SeqCst);
         self.drift = change(self.drift, monotonic_now());
         state.drift_from.store(self.drift.from, SeqCst);
@@ -182,24 +159,6 @@ impl Page {
     pub fn note_reboot(&mut self) {
         self.suspended = boot_offset();
         self.state.suspended.store(self.suspended, SeqCst);
-    }
-
-    /// Lets the shim convert waits, if the clock is fast and will keep its present rate.
-    pub fn share_wait_scale(&self) {
-        let (clocks, one) = (self.clocks(), 1_u128 << RATE_BITS);
-        let rate = match self.drift.span {
-            _ if self.state.wait_scale.load(SeqCst) != 0 => return,
-            i64::MAX => self.drift.rate,
-            _ if self.drift.is_over(monotonic_now()) => 0,
-            _ => return,
-        };
-        let pace = one.saturating_add_signed(rate.into()) * self.speed.monotonic.factor as u128;
-        if pace >= one {
-            let reading = clocks.monotonic();
-            self.state.wait_reading.store(reading, SeqCst);
-            self.state.wait_reached.store(clocks.reaches(reading), SeqCst);
-            self.state.wait_scale.store((one * one).div_ceil(pace) as i64, SeqCst);
-        }
     }
 
     /// A true monotonic time from `since` on, and the reading that a thread of the store had then. If there is none

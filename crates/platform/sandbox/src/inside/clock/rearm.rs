@@ -12,7 +12,7 @@ use nix::errno::Errno;
 use nix::unistd::Pid;
 
 use super::page::{Clocks, monotonic_now};
-use super::shim::{FRAME_DEPTH, OWN_CALL_AT};
+use super::shim::FRAME_DEPTH;
 use super::vdso;
 use super::waits::{self, Request, Timeout};
 use super::{Pass, Reach};
@@ -165,10 +165,6 @@ impl Armed {
             return Ok(false);
         }
         if is_about_to_call(trampoline) || (is_in_call && rip == trampoline + length) {
-            // The thread may have gone on to a wait that the shim converted by itself.
-            if tracee::read_words(thread, registers.rsp + OWN_CALL_AT).is_some_and(|[call, _]| call != 0) {
-                return Ok(false);
-            }
             registers.rsp += FRAME_DEPTH;
         } else {
             let is_resuming = is_about_to_call(call.instruction_pointer - length) && rax != call.nr as u64;

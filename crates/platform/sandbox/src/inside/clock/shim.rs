@@ -9,28 +9,13 @@ use std::slice;
 
 use super::drift::RATE_BITS;
 use super::page::{CODE, STATE, State};
-use super::waits::{CONVERTED, SHORTEST_WAIT_AT_SPEED};
 
 /// The vDSO's functions that are replaced, and where each replacement is.
 pub const ENTRIES: [(&str, u64); 3] =
     [("clock_gettime", CODE), ("gettimeofday", CODE + 8), ("time", CODE + 16)];
 
-/// Takes the place of a `syscall` instruction, with the address after that in `rcx` and the trampoline's in `r11`. It makes
-/// a [`Frame`] for one of [`WAITS`] on the monotonic clock, as init would. Any other call goes back to its instruction.
-pub const WAIT: u64 = CODE + 24;
-pub const WAITS: [i64; 6] = [
-    libc::SYS_futex,
-    libc::SYS_nanosleep,
-    libc::SYS_clock_nanosleep,
-    libc::SYS_poll,
-    libc::SYS_epoll_wait,
-    libc::SYS_epoll_pwait,
-];
-/// The word of a [`Frame`] in which [`WAIT`] keeps the call's number. It is 0 in a frame that init has made.
-pub const OWN_CALL_AT: u64 = 32;
-
 /// Repeats a system call for a thread whose stack has been lowered by a [`Frame`].
-pub const TRAMPOLINE: u64 = CODE + 32;
+pub const TRAMPOLINE: u64 = CODE + 24;
 /// The rest of the trampoline, after its `syscall` instruction.
 pub const AFTER_THE_CALL: u64 = TRAMPOLINE + 2;
 
@@ -74,8 +59,6 @@ faultline_shim_start:
     .balign 8
     jmp .Ltime
     .balign 8
-    jmp .Lwait
-    .balign 8
 
     syscall
     mov r8, rax
@@ -99,8 +82,6 @@ faultline_shim_start:
     imul qword ptr [rsp + {frame_rate}]
     shrd rax, rdx, {rate_bits}
     add rax, r10
-    movabs rcx, {state}
-    imul rax, [rcx + {speed}]
     xor edx, edx
     mov ecx, 1000000000
     div rcx
@@ -121,131 +102,7 @@ faultline_shim_start:
     lea rsp, [rsp + {frame_depth}]
     jmp rcx
 
-    // Other calls leave before the stack is touched, since a goroutine's is small.
-.Lwait:
-    .irp call, {futex}, {nanosleep}, {clock_nanosleep}, {poll}, {epoll_wait}, {epoll_pwait}
-    cmp eax, \call
-    je 2f
-    .endr
-.Lleave:
-    sub rcx, 2
-    jmp rcx
-2:  sub rsp, {frame_depth}
-    mov [rsp + {frame_call}], rax
-    mov [rsp + {frame_rdi}], rdi
-    mov [rsp + {frame_rdx}], rdx
-    mov [rsp + {frame_r10}], r10
-    mov [rsp + {frame_r8}], r8
-    mov [rsp + {frame_rip}], rcx
-    mov qword ptr [rsp + {frame_remainder}], 0
-    mov qword ptr [rsp + {frame_rate}], 0
-    mov qword ptr [rsp + {frame_unit}], 1
-    movabs r8, {state}
-    mov r8, [r8 + {wait_scale}]
-    test r8, r8
-    jz .Ldecline
-    cmp eax, {futex}
-    je .Lfutex
-    cmp eax, {clock_nanosleep}
-    je .Lclock_nanosleep
-    cmp eax, {nanosleep}
-    jne .Lmilliseconds
-    mov r10, rsi
-    jmp .Lsleep
-
-.Lclock_nanosleep:
-    cmp edi, {monotonic}
-    ja .Ldecline
-    test esi, esi
-    jnz .Ldecline
-    mov rdi, rdx
-.Lsleep:
-    mov [rsp + {frame_remainder}], r10
-    mov [rsp + {frame_true_remainder}], r10
-    xor ecx, ecx
-    jmp .Ltimespec
-
-.Lfutex:
-    mov rdi, r10
-    mov ecx, esi
-    and ecx, ~{futex_private}
-    jz .Ltimespec
-    cmp ecx, {futex_wait_bitset}
-    jne .Ldecline
-
-    // Copies the timeout at rdi, which is a length if ecx is 0, and otherwise a deadline.
-.Ltimespec:
-    test rdi, rdi
-    jz .Ldecline
-    cmp dword ptr [rdi + 4], 0
-    jne .Ldecline
-    cmp qword ptr [rdi + 8], 1000000000
-    jae .Ldecline
-    imul rax, [rdi], 1000000000
-    add rax, [rdi + 8]
-    test ecx, ecx
-    jnz 4f
-    cmp rax, {shortest_wait}
-    jae 2f
-    jmp 3f
-4:  movabs rcx, {state}
-    sub rax, [rcx + {wait_reading}]
-    mov rcx, [rcx + {wait_reached}]
-2:  imul r8
-    shrd rax, rdx, {rate_bits}
-    inc rax
-    xor edx, edx
-    add rax, rcx
-    cmovs rax, rdx
-3:  xor edx, edx
-    mov ecx, 1000000000
-    div rcx
-    lea rcx, [rsp + {timeout_at}]
-    mov [rcx], rax
-    mov [rcx + 8], rdx
-    call .Lrestore
-    cmp eax, {futex}
-    cmove r10, rcx
-    cmp eax, {clock_nanosleep}
-    cmove rdx, rcx
-    cmp eax, {nanosleep}
-    cmove rdi, rcx
-    jmp r11
-
-.Lmilliseconds:
-    cmp eax, {poll}
-    cmove r10, rdx
-    test r10d, r10d
-    jle .Ldecline
-    mov eax, r10d
-    imul rax, r8
-    dec rax
-    shr rax, {rate_bits}
-    lea ecx, [rax + 1]
-    call .Lrestore
-    cmp eax, {poll}
-    cmovne r10, rcx
-    cmove edx, ecx
-    movabs rcx, {converted} << 32
-    or rdx, rcx
-    jmp r11
-
-.Ldecline:
-    call .Lrestore
-    mov rcx, [rsp + {frame_rip}]
-    add rsp, {frame_depth}
-    jmp .Lleave
-
-    // Loads the call's number and arguments from the caller's frame.
-.Lrestore:
-    mov rax, [rsp + 8 + {frame_call}]
-    mov rdi, [rsp + 8 + {frame_rdi}]
-    mov rdx, [rsp + 8 + {frame_rdx}]
-    mov r10, [rsp + 8 + {frame_r10}]
-    mov r8, [rsp + 8 + {frame_r8}]
-    ret
-
-    // rax = the monotonic clock, with its drift and speed, in nanoseconds. Leaves a witness if one is wanted. Keeps rdi and rdx.
+    // rax = the monotonic clock, with its drift, in nanoseconds. Leaves a witness if one is wanted. Keeps rdi and rdx.
 .Lmonotonic:
     push rbx
     push rdi
@@ -283,10 +140,7 @@ faultline_shim_start:
     jz 3f
     mov [rsi + {rate_witness_at}], rcx
     mov [rsi + {rate_witness_given}], rax
-3:  sub rax, [rsi + {monotonic_origin}]
-    imul rax, [rsi + {speed}]
-    add rax, [rsi + {monotonic_origin}]
-    add rsp, 16
+3:  add rsp, 16
     pop rdx
     pop rdi
     pop rbx
@@ -308,9 +162,6 @@ faultline_shim_start:
     imul rcx, [rsp], 1000000000
     add rcx, [rsp + 8]
     movabs rsi, {state}
-    sub rcx, [rsi + {wall_origin}]
-    imul rcx, [rsi + {speed}]
-    add rcx, [rsi + {wall_origin}]
     mov rax, [rsi + {offset}]
     add rax, rcx
     cmp rbx, [rsi + {witnessed_generation}]
@@ -428,24 +279,6 @@ faultline_shim_end:
     rate_witness_wanted = const offset_of!(State, rate_witness_wanted),
     rate_witness_at = const offset_of!(State, rate_witness_at),
     rate_witness_given = const offset_of!(State, rate_witness_given),
-    speed = const offset_of!(State, speed),
-    wall_origin = const offset_of!(State, wall_origin),
-    monotonic_origin = const offset_of!(State, monotonic_origin),
-    wait_scale = const offset_of!(State, wait_scale),
-    wait_reading = const offset_of!(State, wait_reading),
-    wait_reached = const offset_of!(State, wait_reached),
-    shortest_wait = const SHORTEST_WAIT_AT_SPEED,
-    converted = const CONVERTED,
-    timeout_at = const TIMEOUT_AT,
-    frame_call = const OWN_CALL_AT,
-    futex = const libc::SYS_futex,
-    futex_private = const libc::FUTEX_PRIVATE_FLAG,
-    futex_wait_bitset = const libc::FUTEX_WAIT_BITSET,
-    nanosleep = const libc::SYS_nanosleep,
-    clock_nanosleep = const libc::SYS_clock_nanosleep,
-    poll = const libc::SYS_poll,
-    epoll_wait = const libc::SYS_epoll_wait,
-    epoll_pwait = const libc::SYS_epoll_pwait,
     rate_bits = const RATE_BITS,
     eintr = const libc::EINTR,
     frame_remainder = const offset_of!(Frame, remainder),

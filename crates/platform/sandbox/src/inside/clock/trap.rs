@@ -18,7 +18,6 @@ use nix::errno::Errno;
 use nix::time::ClockId;
 
 use super::Pass;
-use super::call_sites::TrapCounts;
 use super::page::{self, Page};
 use super::rearm::Deadlines;
 use super::shim::{self, FRAME_DEPTH, TIMEOUT_AT};
@@ -33,7 +32,6 @@ const WALL_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_REALTIME_COARSE
 pub struct Trapper {
     vdso: Redirection,
     deadlines: Deadlines,
-    trap_counts: TrapCounts,
 }
 
 pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
@@ -103,11 +101,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
 
 impl Trapper {
     pub fn new() -> Result<Trapper> {
-        Redirection::plan().map(|vdso| Trapper {
-            vdso,
-            deadlines: Deadlines::default(),
-            trap_counts: TrapCounts::default(),
-        })
+        Redirection::plan().map(|vdso| Trapper { vdso, deadlines: Deadlines::default() })
     }
 
     pub fn code(&self) -> &'static [u8] {
@@ -132,12 +126,7 @@ impl Trapper {
             _ => {
                 let (clocks, request) = (page.clocks(), waits::Request::of(&call, page.clocks()));
                 self.deadlines.note(call.thread, &call.data, request, clocks);
-                let mut site = None;
-                if !clocks.speed.is_true() {
-                    page.share_wait_scale();
-                    site = self.trap_counts.note(&call);
-                }
-                waits::serve(call, request, site, clocks, self.vdso.trampoline, tracer)
+                waits::serve(call, request, clocks, self.vdso.trampoline, tracer)
             }
         };
         match outcome {

@@ -6,7 +6,6 @@ use nix::errno::Errno;
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
-use super::call_sites::CallSite;
 use super::page::{self, Clocks};
 use super::shim::{self, FRAME_DEPTH, Frame, TIMEOUT_AT};
 use super::vdso;
@@ -20,8 +19,6 @@ const NANOS_PER_MILLI: i64 = 1_000_000;
 /// On a fast clock a shorter wait is left to end late, as Linux allows. An event loop makes thousands of them a second.
 const SHORTEST_HASTENED_SLEEP: i64 = NANOS_PER_MILLI;
 const SHORTEST_HASTENED_WAIT: i64 = 101 * NANOS_PER_MILLI;
-/// The same where every clock runs several times faster, for sleeps and other waits alike.
-pub const SHORTEST_WAIT_AT_SPEED: i64 = 2 * NANOS_PER_MILLI;
 /// If a wait needs no more than this added to it, holding its call for that long is quicker than converting it.
 const LONGEST_HOLD: i128 = 50_000;
 
@@ -80,7 +77,7 @@ pub struct Request {
     deadline: i128,
     /// The timeout as the caller gave it, in nanoseconds.
     given: i128,
-    /// A timer's interval, which follows the node's speed but not its drift.
+    /// A timer's interval, which does not follow the node's drift.
     interval: Option<i128>,
 }
 
@@ -94,17 +91,15 @@ pub fn marked(argument: u64) -> u64 {
 }
 
 /// Lets the call go on, with its timeout converted if the node's clock differs from the true one. `stub` is the offset
-/// of the trampoline's stub in the vDSO. If the call's `site` is given, it is rewritten.
+/// of the trampoline's stub in the vDSO.
 pub fn serve(
     call: Call,
     request: Option<Request>,
-    site: Option<CallSite>,
     clocks: Clocks,
     stub: Option<u64>,
     tracer: &mut Tracer,
 ) -> Result<()> {
-    let request =
-        request.filter(|request| !request.kind.is_true(clocks) && (site.is_some() || !request.hold(clocks)));
+    let request = request.filter(|request| !request.kind.is_true(clocks) && !request.hold(clocks));
     let Some((request, trampoline)) = request.and_then(|it| Some((it, trampoline(call.thread, stub)?)))
     else {
         call.proceed();
@@ -119,8 +114,6 @@ pub fn serve(
     };
     call.answer(Err(Errno::EINTR));
     tracee.wait()?;
-    // If this fails, as when another thread has just taken the page, the site stays trapped and is tried again.
-    let _ = site.map(|site| tracee.interject(|tracee| site.rewrite(tracee, trampoline)));
     let registers = request.redirect(&tracee, tracee.registers()?, clocks)?;
     let (rax, orig_rax) = (request.call.nr as u64, u64::MAX);
     Ok(tracee.set_registers(user_regs_struct { rip: trampoline, rax, orig_rax, ..registers })?)
@@ -179,7 +172,6 @@ pub fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
 impl Timeout {
     fn is_true(self, clocks: Clocks) -> bool {
         match self {
-            _ if !clocks.speed.is_true() => false,
             Timeout::WallDeadline(_) => clocks.offset == 0,
             _ => clocks.drift.is_over(page::monotonic_now()),
         }
@@ -227,12 +219,7 @@ impl Request {
     /// Returns true, after at most [`LONGEST_HOLD`], if the call can go on with the length that it has.
     fn hold(&self, clocks: Clocks) -> bool {
         let is_sleep = SLEEPS.contains(&self.call.nr.into()) || self.interval.is_some();
-        let shortest = match clocks.speed.is_true() {
-            true if is_sleep => SHORTEST_HASTENED_SLEEP,
-            true => SHORTEST_HASTENED_WAIT,
-            false if self.interval > Some(0) => 0,
-            false => SHORTEST_WAIT_AT_SPEED,
-        };
+        let shortest = if is_sleep { SHORTEST_HASTENED_SLEEP } else { SHORTEST_HASTENED_WAIT };
         let missing = || self.due(clocks) - self.given - i128::from(page::monotonic_now());
         let can_hold = self.kind.is_length() && self.given < shortest.into() && missing() <= LONGEST_HOLD;
         while can_hold && missing() > 0 {
@@ -242,13 +229,13 @@ impl Request {
     }
 
     /// When the node's clock reaches the deadline, by [the kernel's](Timeout::true_now).
-    pub fn due(&self, clocks @ Clocks { offset, suspended, speed, .. }: Clocks) -> i128 {
+    pub fn due(&self, Clocks { offset, drift, suspended }: Clocks) -> i128 {
         match self.kind {
-            Timeout::WallDeadline(_) => speed.wall.reaches(self.deadline - i128::from(offset)),
+            Timeout::WallDeadline(_) => self.deadline - i128::from(offset),
             Timeout::BootDeadline => {
-                clocks.reaches(self.deadline as i64 - suspended).saturating_add(suspended).into()
+                drift.reaches(self.deadline as i64 - suspended).saturating_add(suspended).into()
             }
-            _ => clocks.reaches(self.deadline as i64).into(),
+            _ => drift.reaches(self.deadline as i64).into(),
         }
     }
 
@@ -260,8 +247,8 @@ impl Request {
     /// A `timespec`, or a timer's interval and then its timeout.
     pub fn for_kernel(&self, clocks: Clocks, now: i64) -> [i64; 4] {
         let (nanos, unit) = (self.nanos(clocks, now) + i128::from(unit(&self.call)) - 1, unit(&self.call));
-        let interval = self.interval.map(|interval| clocks.speed.monotonic.shorten(interval));
-        let [first, second] = interval.map_or([nanos, 0], |interval| [interval, nanos.max(1)]).map(timespec);
+        let [first, second] =
+            self.interval.map_or([nanos, 0], |interval| [interval, nanos.max(1)]).map(timespec);
         [first[0], first[1] / unit, second[0], second[1]]
     }
 

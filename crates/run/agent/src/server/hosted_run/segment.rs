@@ -2,13 +2,14 @@
 //!
 //! The controllers and the clocks live on, with the shipped files. All else is made anew, as for another run.
 
+use std::fmt::Display;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use coordination::{Claim, Coordinator, Entry, Revision, RoleKind};
+use coordination::{Claim, Coordinator, Entry, RoleKind};
 use history::segments::FOLDER;
 use record::Record;
 use rustix::fs::{Dir, Gid, Mode, OFlags, Uid, fchown, fstat, fsync, mkdirat, openat, renameat};
@@ -44,9 +45,8 @@ impl HostedRun {
         blocking(move || guard.remove(&site)).await?;
 
         let mut next = HostedRun::set_up(self.config.clone(), store, claim, nodes).await?;
-        let (folder, epoch) = (next.folder.clone(), next.epoch);
-        blocking(move || set_false_start_aside(&folder, epoch).context("can't move a false start's files"))
-            .await?;
+        let (folder, epoch) = (next.folder.clone(), next.epoch.number());
+        blocking(move || set_false_start_aside(&folder, epoch)).await?;
         // An order of the last segment's nemesis may still be on its way.
         drop(self.fences.pass(Command { kind: RoleKind::Nemesis, epoch: next.epoch }).await);
         next.fences = Arc::clone(&self.fences);
@@ -80,26 +80,24 @@ pub fn set_earlier_files_aside(run_folder: &Path, segment: usize) -> Result<()> 
     set_aside().with_context(|| format!("can't move the files in {} to {FOLDER}/", run_folder.display()))
 }
 
-/// A cluster that was given up before its load is no segment, so its recorders' files are still at the top. So are its
-/// stores' exits, which the fresh nodes would report as their own.
-fn set_false_start_aside(run_folder: &Path, epoch: Revision) -> io::Result<()> {
-    let top = OwnedFd::from(std::fs::File::open(run_folder)?);
-    let logs = make_folder(&top, LOGS)?;
-    for entry in Dir::read_from(&logs)?.collect::<Result<Vec<_>, _>>()? {
-        if let Some(node) = entry.file_name().to_string_lossy().strip_suffix(EXITS_SUFFIX) {
-            let aside = format!("{node}.exits-before-{}.jsonl", epoch.number());
-            renameat(&logs, entry.file_name(), &logs, aside)?;
+/// A cluster that was given up before its load is no segment, so its recorders' files are still at the top, with the ids that
+/// the next cluster's streams will have. So are its stores' exits, which the fresh nodes would report as their own. `next`
+/// tells the next cluster from any other.
+pub fn set_false_start_aside(run_folder: &Path, next: impl Display) -> Result<()> {
+    let set_aside = || {
+        let top = OwnedFd::from(std::fs::File::open(run_folder)?);
+        let logs = make_folder(&top, LOGS)?;
+        for entry in Dir::read_from(&logs)?.collect::<Result<Vec<_>, _>>()? {
+            if let Some(node) = entry.file_name().to_string_lossy().strip_suffix(EXITS_SUFFIX) {
+                renameat(&logs, entry.file_name(), &logs, format!("{node}.exits-before-{next}.jsonl"))?;
+            }
         }
-    }
-    match renameat(
-        &top,
-        Record::FOLDER,
-        make_folder(&top, WORK)?,
-        format!("record-before-{}", epoch.number()),
-    ) {
-        Err(Errno::NOENT) => Ok(()),
-        moved => Ok(moved?),
-    }
+        match renameat(&top, Record::FOLDER, make_folder(&top, WORK)?, format!("record-before-{next}")) {
+            Err(Errno::NOENT) => io::Result::Ok(()),
+            moved => Ok(moved?),
+        }
+    };
+    set_aside().context("can't move a false start's files")
 }
 
 fn move_files(top: &OwnedFd, to: &OwnedFd) -> io::Result<()> {

@@ -5,7 +5,7 @@
 //! since a replica may rightly refuse every write.
 
 use adapters::Key;
-use history::NodeId;
+use history::{Call, NodeId};
 use tokio::time::Instant;
 
 use super::{Kind, Retry, Subject, Waits};
@@ -19,9 +19,10 @@ impl Subject {
 
 impl Waits {
     /// Call it for each write of the load.
-    pub fn write_begins(&mut self, node: NodeId, now: Instant) {
+    pub fn write_begins(&mut self, node: NodeId, now: Instant, call: impl FnOnce() -> Call) {
         if let Some(subject) = self.hung_node(node) {
             self.issued(subject, Retry::Directly, Some(node), now);
+            self.note_sent_call(subject, now, call);
         }
     }
 

@@ -12,25 +12,26 @@ mod final_requests;
 mod hung_nodes;
 mod reports;
 mod retries;
+mod stretch;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use adapters::Key;
-use history::{Call, NodeId};
+use history::NodeId;
 use plan::{Plan, Serves};
 use record::Answer;
-use results::obligations::{Classifier, Obligation};
+use results::obligations::Classifier;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use self::controls::ControlCounts;
 pub use self::final_requests::FinalRequest;
-use self::reports::Stretch;
 pub use self::reports::{MIN_STALL, Report, State};
 pub use self::retries::Due;
+use self::stretch::Stretch;
 use crate::bounded::push_within;
 use crate::engine::job::Retries;
 
@@ -119,6 +120,8 @@ pub struct Waits {
     retry_at_hung_nodes: Option<Retry>,
     /// When each node last answered a write.
     answered_writes: FxHashMap<NodeId, Instant>,
+    /// How many writes that are not retried were refused in a row, by their part, in whichever groups, and when the last was.
+    refusals_in_a_row: FxHashMap<Part, (u32, Instant)>,
 }
 
 struct Wait {
@@ -136,6 +139,8 @@ struct Wait {
     has_failed: bool,
     /// Since when the subject has been retried, or has been refused [`MIN_REFUSALS`] times.
     persistent_since: Option<Instant>,
+    /// Whether the same part has been refused that often in all groups together.
+    is_widely_refused: bool,
     stretch: Stretch,
     /// Up to when the wait has been reported.
     reported: Option<Instant>,
@@ -159,7 +164,7 @@ impl Wait {
     }
 
     fn is_lagging(&self, now: Instant) -> bool {
-        self.persistent_since.is_some() || self.is_hanging(now)
+        self.persistent_since.is_some() || self.is_widely_refused || self.is_hanging(now)
     }
 
     /// Call it after each request and each failure.
@@ -211,6 +216,7 @@ impl Waits {
                 },
             ),
             answered_writes: FxHashMap::default(),
+            refusals_in_a_row: FxHashMap::default(),
         }
     }
 
@@ -223,11 +229,7 @@ impl Waits {
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
         (wait.in_flight, wait.last_asked) = (wait.in_flight + 1, now);
         wait.attempts = wait.attempts.saturating_add(1);
-        wait.stretch.attempts = wait.stretch.attempts.saturating_add(1);
-        wait.stretch.probes = wait.stretch.probes.saturating_add(self.probing_since.is_some().into());
-        if let Some(node) = to.filter(|_| self.probing_since.is_some()) {
-            *wait.stretch.probes_by_node.entry(node).or_default() += 1;
-        }
+        wait.stretch.add(self.probing_since.is_some(), to, now);
         wait.note_persistence(now);
     }
 
@@ -245,32 +247,13 @@ impl Waits {
         };
         let wait = &mut self.waits[index];
         (wait.in_flight, wait.last_asked) = (wait.in_flight.saturating_sub(1), now);
+        wait.stretch.note_end(issued);
         if outcome == Outcome::Failed {
             wait.has_failed = true;
             wait.note_persistence(now);
             wait.due = if wait.first_retry.is_none() { now } else { wait.due };
         } else if !wait.has_failed {
             self.end(index, State::Served, now);
-        }
-    }
-
-    /// Notes the classes of a `call` that was `issued` then, and has failed. A wait ends at a success of any class, so it may
-    /// have lasted only because the store refuses one.
-    pub fn note_failed_call(&mut self, subject: Subject, issued: Instant, call: &Call) {
-        let stretch = self.position(subject).map(|index| &mut self.waits[index].stretch);
-        let Some(stretch) = stretch.filter(|stretch| stretch.since <= issued) else { return };
-        let mut classes = BTreeSet::new();
-        self.classifier.each(call, None, None, |asked| {
-            if let Obligation::Class(class) = asked {
-                classes.insert(class);
-            }
-        });
-        for class in classes {
-            let failures = stretch.failures_by_class.entry(class).or_default();
-            failures.attempts = failures.attempts.saturating_add(1);
-            failures.probes = failures
-                .probes
-                .saturating_add(self.probing_since.is_some_and(|since| since <= issued).into());
         }
     }
 
@@ -284,6 +267,12 @@ impl Waits {
         (wait.has_failed, wait.last_asked, wait.attempts) = (true, now, wait.attempts.max(1));
         wait.note_persistence(now);
         wait.due = wait.due.min(now + KEY_GAP);
+        if retry == Retry::Never && subject.kind == Kind::Write {
+            let (refusals, last) = self.refusals_in_a_row.entry(subject.part).or_insert((0, now));
+            *refusals = if now - *last > self.limit / 4 { 1 } else { refusals.saturating_add(1) };
+            *last = now;
+            wait.is_widely_refused = *refusals >= MIN_REFUSALS;
+        }
     }
 
     /// As [`refused`](Self::refused), for a request that was not [issued](Self::issued) for this subject.
@@ -295,6 +284,9 @@ impl Waits {
 
     /// Ends the wait, if it began by the time at which a request that has succeeded was `issued`.
     pub fn served(&mut self, subject: Subject, issued: Instant, now: Instant) {
+        if subject.kind == Kind::Write && !self.refusals_in_a_row.is_empty() {
+            self.refusals_in_a_row.remove(&subject.part);
+        }
         if let Some(index) = self.released.iter().position(|&released| released == subject) {
             self.released.remove(index);
             let (attempts, probes, sporadic_for, state) = (0, 0, Duration::ZERO, State::Served);
@@ -311,6 +303,7 @@ impl Waits {
             });
         }
         if let Some(index) = self.position(subject).filter(|&index| self.waits[index].since <= issued) {
+            self.waits[index].stretch.note_success(issued, now);
             self.end(index, State::Served, now);
         }
     }
@@ -403,6 +396,7 @@ impl Waits {
             attempts: 0,
             has_failed: false,
             persistent_since: (retry != Retry::Never).then_some(now),
+            is_widely_refused: false,
             stretch: Stretch::since(now),
             reported: None,
         });

@@ -1,14 +1,13 @@
 //! The passing of time: long waits are reported, those that nobody asks for are released, and a stall of the driver is
 //! left out of both.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Class, NodeId};
 use results::event_log::Failures;
 use tokio::time::Instant;
 
-use super::{Kind, Subject, Wait, Waits};
+use super::{Kind, Stretch, Subject, Wait, Waits};
 
 /// A shorter gap between two ticks is only a busy host.
 pub const MIN_STALL: Duration = Duration::from_secs(1);
@@ -39,26 +38,9 @@ pub enum State {
     Released,
 }
 
-pub(super) struct Stretch {
-    pub since: Instant,
-    pub attempts: u32,
-    pub probes: u32,
-    pub probes_by_node: BTreeMap<NodeId, u32>,
-    pub failures_by_class: BTreeMap<Class, Failures>,
-}
-
-impl Stretch {
-    pub fn since(since: Instant) -> Stretch {
-        let (probes_by_node, failures_by_class) = Default::default();
-        Stretch { since, attempts: 0, probes: 0, probes_by_node, failures_by_class }
-    }
-}
-
 impl Wait {
     pub(super) fn report(&mut self, state: State, until: Instant) -> Report {
-        let Stretch { since, attempts, probes, .. } = self.stretch;
-        let probes_by_node = Vec::from_iter(self.stretch.probes_by_node.clone());
-        let failures_by_class = Vec::from_iter(self.stretch.failures_by_class.clone());
+        let Stretch { since, attempts, .. } = self.stretch;
         self.reported = Some(until);
         let until = until.max(since);
         let sporadic_for =
@@ -68,9 +50,9 @@ impl Wait {
             since,
             until,
             attempts,
-            probes,
-            probes_by_node,
-            failures_by_class,
+            probes: self.stretch.probes(),
+            probes_by_node: self.stretch.probes_by_node(),
+            failures_by_class: self.stretch.failures_by_class(),
             sporadic_for,
             state,
         }

@@ -86,7 +86,7 @@ impl Waits {
         self.waits
             .first()
             .is_some_and(|oldest| (self.limit / 2..self.limit * 2).contains(&(now - oldest.since)))
-            && self.waits.iter().all(|wait| wait.stretch.probes < results::event_log::Subject::MIN_PROBES)
+            && self.waits.iter().all(|wait| wait.stretch.probes() < results::event_log::Subject::MIN_PROBES)
     }
 
     /// Whether a probe may be sent ahead of the fixed rate.

@@ -1,5 +1,6 @@
 use std::path::Path;
 
+use history::Call;
 use plan::Serves;
 
 use super::*;
@@ -156,12 +157,13 @@ fn a_wait_reports_the_classes_of_its_failed_calls_and_which_were_probes() {
         waits.set_probing(tick >= 3000, now);
         if tick % 500 == 0 {
             waits.issued(subject, Retry::Directly, None, now);
-            waits.settled(subject, now, Outcome::Failed, now);
-            waits.note_failed_call(
-                subject,
-                now,
-                &if tick == 0 { Call::Write(1.into()) } else { Call::Delete },
-            );
+            let call = if tick == 0 { Call::Write(1.into()) } else { Call::Delete };
+            waits.note_sent_call(subject, now, || call.clone());
+            // The last probe still hangs.
+            if tick < 4500 {
+                waits.settled(subject, now, Outcome::Failed, now);
+                waits.note_failed_call(subject, now, &call);
+            }
         }
     });
     script.waits.served(subject, script.at(5000), script.at(5000));
@@ -169,6 +171,42 @@ fn a_wait_reports_the_classes_of_its_failed_calls_and_which_were_probes() {
     let named =
         classes.map(|(class, it)| (script.waits.classifier.kind_of(class).unwrap(), it.attempts, it.probes));
     assert_eq!(Vec::from_iter(named), [("write", 1, 0), ("delete", 9, 4)]);
+}
+
+#[test]
+fn the_wait_of_a_node_reports_the_classes_of_the_writes_that_still_hang() {
+    let (mut script, node) = (Script::new(), history::NodeId(1));
+    script.waits.retry_at_hung_nodes = Some(Retry::Directly);
+    script.waits.set_probing(true, script.start);
+    script.waits.write_ended(node, Key(7), script.start, true, script.start);
+    script.run(5000, |waits, tick, now| {
+        if tick % 1000 == 0 {
+            waits.write_begins(node, now, || Call::Delete);
+        }
+    });
+    script.waits.write_ended(node, Key(7), script.at(5000), false, script.at(5000));
+    let report = script.waits.take_reports().pop().unwrap();
+    let named = (report.failures_by_class.iter())
+        .map(|(class, it)| (script.waits.classifier.kind_of(*class).unwrap(), it.attempts));
+    assert_eq!((report.attempts, Vec::from_iter(named)), (5, vec![("delete", 5)]));
+}
+
+#[test]
+fn a_probe_that_has_had_no_time_to_be_answered_is_no_try() {
+    for (refused, winner, tries) in [(0, 4000, 4), (0, 4900, 5), (0, 4990, 5), (4900, 4990, 6)] {
+        let (mut script, subject) = (Script::new(), write(7, 0));
+        script.waits.set_probing(true, script.start);
+        script.run(5000, |waits, tick, now| {
+            if [0, 1000, 2000, 4000, 4900, 4990].contains(&tick) {
+                waits.issued(subject, Retry::Directly, None, now);
+            }
+            if tick == refused {
+                waits.settled(subject, now, Outcome::Failed, now);
+            }
+        });
+        script.waits.served(subject, script.at(winner), script.at(5000));
+        assert_eq!(script.waits.take_reports().pop().unwrap().probes, tries, "{refused} {winner}");
+    }
 }
 
 #[test]
@@ -183,6 +221,18 @@ fn a_part_that_is_not_retried_waits_only_while_it_keeps_being_refused() {
     assert_eq!(script.reports(), [(State::Unserved, 1, 5701), (State::Released, 1, 5701)]);
     script.waits.served(write(7, 1), script.at(7830), script.at(7830));
     assert_eq!((script.oldest(Kind::Write), script.reports()), (None, vec![(State::Served, 7830, 7830)]));
+}
+
+#[test]
+fn a_part_that_is_refused_once_in_each_of_several_groups_lags() {
+    let mut script = Script::new();
+    let refuse = |script: &mut Script, group| {
+        script.waits.answered_with_refusal(write(group, 1), Retry::Never, script.at(script.now));
+        script.oldest(Kind::Write).is_some()
+    };
+    assert_eq!([1, 2].map(|group| refuse(&mut script, group)), [false; 2]);
+    script.waits.served(write(9, 1), script.at(script.now), script.at(script.now));
+    assert_eq!([3, 4, 5].map(|group| refuse(&mut script, group)), [false, false, true]);
 }
 
 /// A lane that hangs gets only probes, which may be further apart than a quarter of the limit.

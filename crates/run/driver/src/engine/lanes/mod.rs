@@ -7,7 +7,7 @@
 //! So each *lane* has a circuit breaker. A lane is one node's reads, or its writes, of one shard, because a
 //! partitioned node may hang on writes while it answers reads, and a node may be leaderless in only one
 //! shard. A lane that stops answering gets only *probes*: ordinary operations, spread evenly in time, that
-//! occupy at most half the workers. One answer makes the lane healthy again.
+//! occupy at most half the workers and are a small share of a heavy load. One answer makes the lane healthy again.
 //!
 //! The requests that a node is sent before its silence counts can be many, if the driver has a backlog. So there is
 //! also a limit on all of a node's requests, which applies while other nodes are answering.
@@ -44,8 +44,16 @@ const READ_RETRY: Duration = Duration::from_millis(4);
 /// A lane may have one such read in flight for every this many workers, since each waits for a commit of the
 /// record.
 const WORKERS_A_QUICK_READ: u32 = 25;
+/// The probes of silent lanes take this share of a driver's rate. The requests that a lane holds when it falls silent add
+/// about one in a hundred.
+const PROBE_SHARE: f64 = 0.04;
+/// However small that share is, they may occupy so many workers.
+const MIN_SILENT_PROBES: u32 = 32;
 /// While other nodes answer, a node must leave them one in this many workers.
 const RESERVE_DIVISOR: u32 = 8;
+/// The most keys that are sorted [by shard](Lanes::by_shard) together. With 2,048 the final reads were slower. With a whole
+/// night's queues, a long one in the last shard would not be begun until the end.
+const KEYS_SORTED_AT_ONCE: usize = 20_000;
 /// Only the load takes the changes, so in other phases the oldest are dropped.
 const MAX_CHANGES: usize = 256;
 
@@ -99,8 +107,9 @@ pub struct Lanes {
     max_silence: Duration,
     probes: u32,
     max_probes: u32,
-    /// The interval between probes of one lane, chosen so that the silent lanes together use up
-    /// `max_probes`.
+    /// How many of those the silent lanes have together.
+    silent_probes: u32,
+    /// The interval between probes of one lane, chosen so that the silent lanes use up `silent_probes`.
     probe_gap: Duration,
     quick_reads: u32,
     in_flight_by_node: FxHashMap<NodeId, u32>,
@@ -165,6 +174,7 @@ impl Lanes {
             max_silence: workload.timeout / SUSPECT_DIVISOR,
             probes: 0,
             max_probes: workers.div_ceil(2),
+            silent_probes: workers.div_ceil(2),
             probe_gap: RETRY,
             quick_reads: workers.div_ceil(WORKERS_A_QUICK_READ).min(4),
             in_flight_by_node: FxHashMap::default(),
@@ -174,6 +184,12 @@ impl Lanes {
             refusal: None,
             min_held_requests: 0,
         }
+    }
+
+    /// For a driver that is offered so many operations a second.
+    pub fn limit_probes(&mut self, rate: f64) {
+        let share = (PROBE_SHARE * rate * self.timeout.as_secs_f64()) as u32;
+        self.silent_probes = share.max(MIN_SILENT_PROBES).min(self.max_probes);
     }
 
     /// `shards` is empty if the survey failed, as it may for want of those nodes.
@@ -227,7 +243,7 @@ impl Lanes {
                 push_within(&mut self.changes, Change::Disrupted(id.node, lane.last_healthy), MAX_CHANGES);
             }
         }
-        self.probe_gap = self.timeout * silent.max(1) / self.max_probes;
+        self.probe_gap = self.timeout * silent.max(1) / self.silent_probes;
     }
 
     pub fn take_change(&mut self) -> Option<Change> {
@@ -415,6 +431,17 @@ impl Lanes {
 
     pub fn shard_of(&self, key: Key) -> usize {
         self.adapter.shard_of(key, self.shards.len())
+    }
+
+    /// The keys of one shard after another's. Requests in that order share packets and the store's rounds of consensus, which
+    /// cost far more than a request does. Each driver has other keys, and so is likely to begin at another shard.
+    pub fn by_shard(&self, keys: impl Iterator<Item = Key>) -> Vec<Key> {
+        let (mut keys, shards) = (Vec::from_iter(keys), self.shards.len());
+        let first = keys.first().map_or(0, |&key| self.shard_of(key));
+        for batch in keys.chunks_mut(KEYS_SORTED_AT_ONCE) {
+            batch.sort_by_cached_key(|&key| (self.shard_of(key) + shards - first) % shards);
+        }
+        keys
     }
 
     /// Call it before and after asking for a permit, to learn whether the first choice was refused.

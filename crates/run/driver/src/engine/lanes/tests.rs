@@ -21,10 +21,9 @@ fn lanes(workload: &Workload) -> Lanes {
         action_timeout: Duration::from_secs(60),
         connections_per_node: 8,
         redelivery,
-        speed: 1,
     };
     let whole = target.whole(Some(SICK));
-    let adapter = adapters::open(&plan::Adapter::Refstore { multiplex: false }, target, None).unwrap();
+    let adapter = adapters::open(&plan::Adapter::Refstore { multiplex: None }, target, None).unwrap();
     Lanes::new(adapter, whole, workload, WORKERS, SmallRng::seed_from_u64(1))
 }
 
@@ -194,4 +193,21 @@ fn a_short_timeout_makes_a_lane_suspect_only_after_several_of_its_usual_waits() 
     };
     (0..3000).for_each(|_| _ = is_suspect_after(8));
     assert_eq!([30, 51].map(is_suspect_after), [false, true]);
+}
+
+#[test]
+fn a_frozen_node_gets_a_small_share_of_a_heavy_load_and_no_less_of_a_light_one() {
+    let workload = Workload { timeout: Duration::from_millis(200), ..Workload::default() };
+    for (rate, expected) in [(6000.0, 48), (100.0, 32), (1e6, 100)] {
+        let (mut lanes, began) = (lanes(&workload), Instant::now());
+        lanes.limit_probes(rate);
+        lanes.only(SICK, Key(0), Intent::Read, began).unwrap();
+        let is_sent = |step: &u32| {
+            let now = began + Duration::from_secs(1) + Duration::from_micros(100) * *step;
+            lanes.review(now);
+            lanes.only(SICK, Key(0), Intent::Read, now).is_some()
+        };
+        let in_a_timeout = (0..2000).filter(is_sent).count();
+        assert!(in_a_timeout.abs_diff(expected) <= 1, "{in_a_timeout} at {rate} op/s");
+    }
 }

@@ -23,23 +23,27 @@ pub(super) struct GroupRequest<'a> {
     group: Key,
     /// With payloads in place of its values.
     encoded: GroupCall,
-    is_final: bool,
+    start: &'a Start,
     is_healed: bool,
     /// Every value that the client decoded, even if the call then failed.
     received: Vec<Received>,
 }
 
 impl<'a> GroupRequest<'a> {
-    pub fn new(shared: &'a Shared, start: &Start, call: &GroupCall, is_healed: bool) -> GroupRequest<'a> {
+    pub fn new(shared: &'a Shared, start: &'a Start, call: &GroupCall, is_healed: bool) -> GroupRequest<'a> {
         let (group, mut encoded) = (Key(start.key), call.clone());
         shared.offers.lock().note(group, &mut encoded);
         encoded.visit_values(&mut |value| shared.worker_context.payloads.encode(value));
-        GroupRequest { shared, group, encoded, is_final: start.is_final, is_healed, received: Vec::new() }
+        GroupRequest { shared, group, encoded, start, is_healed, received: Vec::new() }
     }
 }
 
 impl Request for GroupRequest<'_> {
     const IS_WOKEN_BY_OWNER: bool = false;
+
+    fn recorded(&self) -> history::Call {
+        self.start.call.clone()
+    }
 
     async fn send(&mut self, client: &mut dyn Client, deadline: &Deadline) -> Outcome {
         let (reply, received) =
@@ -53,7 +57,7 @@ impl Request for GroupRequest<'_> {
         self.received.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
         let reply = if let Ok(LateReply::Group(reply)) = outcome { Some(reply) } else { None };
         worker_context.note_unrecorded_damage(&self.received, reply);
-        if outcome.is_ok() && self.is_final {
+        if outcome.is_ok() && self.start.is_final {
             offers.lock().close(self.group);
         }
         // A driver may be killed at any time, so the values are durable before the outcome that lacks them.

@@ -10,6 +10,7 @@ mod groups;
 mod inspections;
 mod offers;
 mod phases;
+mod refusals;
 mod turns;
 mod waits;
 
@@ -36,6 +37,7 @@ use self::group_call::{GroupDecoder, GroupRequest};
 use self::groups::RetiredGroups;
 use self::inspections::Inspections;
 use self::offers::Offers;
+use self::refusals::RefusalPace;
 use self::turns::Turns;
 use crate::availability::shard_keys::ShardKeys;
 use crate::availability::waits::{FinalRequest, Kind, Retry, Subject};
@@ -72,6 +74,8 @@ pub struct Session<M> {
     is_inspecting: bool,
     /// Whether the next call's turn has been taken already.
     has_turn: bool,
+    /// Whether the store refused the session's last call.
+    was_refused: bool,
     /// Whether the last group that the session entered was [aimed at](Self::aim_probe).
     has_probed: bool,
     /// The obligation that the current step is [aimed](aims) at. Its calls need no turns.
@@ -95,6 +99,7 @@ struct Shared {
     /// One permit for each session that may be in an aimed step. The rest are left to the load.
     aimed_steps: Semaphore,
     awaiting_record: WaitTime,
+    refusal_pace: RefusalPace,
     next_group: Mutex<u64>,
     retired: Arc<Mutex<RetiredGroups>>,
     offers: Mutex<Offers>,
@@ -261,7 +266,7 @@ impl<M: Listed> Session<M> {
     }
 
     pub fn rng(&mut self) -> &mut SmallRng {
-        &mut self.rng
+        crate::reseeding::current(&mut self.rng)
     }
 
     pub fn worker(&self) -> i64 {
@@ -331,6 +336,9 @@ impl<M: Listed> Session<M> {
         }
         self.has_turn = false;
         let shared = self.shared.clone();
+        if self.was_refused && self.phase.writes.is_none() {
+            self.phase.unless_over(sleep_until(shared.refusal_pace.next_turn())).await?;
+        }
         let _alone = shared.worker_context.adapter_delay.turn().await;
         let subjects =
             if self.is_inspecting { Vec::new() } else { shared.subjects(&self.phase, group, &call) };
@@ -346,12 +354,13 @@ impl<M: Listed> Session<M> {
         let final_request = (self.phase.writes.is_none()).then(|| {
             FinalRequest::new(group, part, waits::kind_of(&call), observes, permit.lane.node, shared.serves)
         });
-        shared.note_issue(&subjects, final_request, permit.lane.node, permit.granted);
         let call = Call::Group(Arc::new(call));
+        shared.note_issue(&subjects, final_request, &call, permit.lane.node, permit.granted);
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let Ended { answer, client, open, .. } = self
             .send(&start, permit.lane, lent, (matches!(to, To::Connection(_)), to.node().is_some()), annotate)
             .await?;
+        self.was_refused = answer == record::Answer::Failed;
         shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
         if !observes {
@@ -407,6 +416,7 @@ impl<M: Listed> Session<M> {
             is_load: !start.is_final,
             is_timed: !start.call.is_buffered(),
             abandonment,
+            timeout: worker_context.timeout,
         };
         let mut ended = call.carry_out(worker_context, writer, &mut request, decoder).await;
         scoreboard.settled(&ended.answer, ended.error_text.take());

@@ -1,6 +1,6 @@
 //! Runs a group model's workload on every session of a driver, through each phase of a run.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,11 +19,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::inspections::{Convergence, decide_suspects, inspect_if_due};
+use super::refusals::RefusalPace;
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::Settings;
 use crate::availability::pause::ProbeRate;
 use crate::availability::waits::{Due, Kind, Retry, Subject};
+use crate::backlog::Backlog;
 use crate::engine::client_pool::Pool;
 use crate::engine::pace::Pace;
 use crate::engine::worker_pool::{SURVEY_INTERVAL, shards, tick_interval};
@@ -107,7 +109,7 @@ pub(crate) struct Sessions<W: SessionWorkload> {
 }
 
 /// One batch of final reads.
-struct Unread(Mutex<VecDeque<Key>>);
+struct Unread(Mutex<Backlog<Key>>);
 
 impl<W: SessionWorkload> Sessions<W> {
     pub fn open(
@@ -126,6 +128,7 @@ impl<W: SessionWorkload> Sessions<W> {
             shard_keys: Mutex::default(),
             aimed_steps: Semaphore::new(handles.len().div_ceil(2)),
             awaiting_record: Default::default(),
+            refusal_pace: RefusalPace::new(settings.rate()),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
             offers: Mutex::default(),
@@ -147,6 +150,7 @@ impl<W: SessionWorkload> Sessions<W> {
             is_urgent: false,
             is_inspecting: false,
             has_turn: false,
+            was_refused: false,
             has_probed: false,
             aim: None,
             size_of_retry: None,
@@ -172,6 +176,7 @@ impl<W: SessionWorkload> Sessions<W> {
             aim: None,
             size_of_retry: None,
             is_inspecting: false,
+            was_refused: false,
             ..session
         });
         let mut busy: JoinSet<_> = sessions.map(|session| work(self.workload.clone(), session)).collect();
@@ -371,12 +376,12 @@ impl Unread {
     async fn read<W: SessionWorkload>(&self, workload: &W, session: &mut Session<W::Model>) -> Result<()> {
         session.outlast_skew(Instant::now()).await?;
         loop {
-            let Some(group) = self.0.lock().pop_front() else { return Ok(()) };
+            let Some(group) = self.0.lock().pop() else { return Ok(()) };
             if workload.final_read(session, group).await? {
                 session.note_progress();
             } else {
-                self.0.lock().push_back(group);
                 session.sleep(FINAL_READ_RETRY).await?;
+                self.0.lock().push(group, true);
             }
         }
     }

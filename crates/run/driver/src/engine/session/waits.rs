@@ -89,11 +89,15 @@ impl Shared {
         &self,
         subjects: &[(Subject, Retry)],
         final_request: Option<FinalRequest>,
+        call: &Call,
         to: NodeId,
         now: Instant,
     ) {
         let mut waits = self.worker_context.waits.lock();
-        subjects.iter().for_each(|&(subject, retry)| waits.issued(subject, retry, Some(to), now));
+        for &(subject, retry) in subjects {
+            waits.issued(subject, retry, Some(to), now);
+            waits.note_sent_call(subject, now, || call.clone());
+        }
         final_request.inspect(|&request| waits.issued_finally(request, now));
     }
 

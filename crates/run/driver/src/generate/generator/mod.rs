@@ -151,7 +151,7 @@ impl Generator {
 
     /// Draws an operation, `elapsed` after the load began.
     pub fn draw(&mut self, load_shape: &LoadShape, elapsed: Duration) -> Draw {
-        let intent = self.mix.draw(&mut self.rng, load_shape, elapsed);
+        let intent = self.mix.draw(crate::reseeding::current(&mut self.rng), load_shape, elapsed);
         let draw = if Some(intent) == self.read() {
             (self.needed_read(intent))
                 .or_else(|| self.deferred_write(load_shape, elapsed))

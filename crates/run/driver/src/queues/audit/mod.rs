@@ -154,7 +154,7 @@ impl AuditQueues {
         if let Some(job) = self.next_sample(lanes, now) {
             return Some(job);
         }
-        if self.pool.is_empty() || !self.rng.random_bool(self.share) {
+        if self.pool.is_empty() || !crate::reseeding::current(&mut self.rng).random_bool(self.share) {
             return None;
         }
         if self.rng.random_bool(TRICKLE_SHARE) {

@@ -68,8 +68,7 @@ impl Store {
 
 fn driver(plan: &Plan) -> (Lanes, AuditQueues) {
     let (rng, target) = (|| SmallRng::seed_from_u64(1), Target::of(plan, sandbox::node_address));
-    let adapter =
-        adapters::open(&plan::Adapter::Refstore { multiplex: false }, target.clone(), None).unwrap();
+    let adapter = adapters::open(&plan::Adapter::Refstore { multiplex: None }, target.clone(), None).unwrap();
     let lanes = Lanes::new(adapter, target.whole(None), &plan.workload, WORKERS as u32, rng());
     (lanes, AuditQueues::new(QueuePool::new(plan, 0), WORKERS, rng()))
 }

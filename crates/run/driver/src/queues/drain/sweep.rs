@@ -6,7 +6,6 @@
 //! Concurrent dequeues may take messages in any order. So a FIFO audit queue gets one at a time, and its nodes take turns.
 
 use std::collections::VecDeque;
-use std::iter::repeat_n;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,6 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use super::NotDrained;
+use crate::backlog::Backlog;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
 use crate::progress::Scoreboard;
@@ -124,7 +124,7 @@ impl Deliveries {
 }
 
 pub struct Sweep<'a> {
-    to_ask: VecDeque<(Key, NodeId)>,
+    to_ask: Backlog<(Key, NodeId)>,
     queues: FxHashMap<Key, Queue>,
     in_flight: usize,
     unclean: FxHashSet<Key>,
@@ -143,6 +143,8 @@ struct Queue {
     unanswered: usize,
     /// If the queue gets one dequeue at a time, the nodes that wait for their turn.
     next_nodes: VecDeque<NodeId>,
+    /// Whether a dequeue has failed in this sweep.
+    has_failed: bool,
 }
 
 impl<'a> Sweep<'a> {
@@ -154,8 +156,8 @@ impl<'a> Sweep<'a> {
         limit: Duration,
         display: (Scoreboard, String),
     ) -> Result<Sweep<'a>, NotDrained> {
-        let (mut to_ask, mut queues) = (VecDeque::new(), FxHashMap::default());
-        for &key in keys {
+        let (mut to_ask, mut queues) = (Vec::new(), FxHashMap::default());
+        for key in lanes.by_shard(keys.iter().copied()) {
             let nodes: Vec<_> =
                 lanes.nodes_of(key).iter().copied().filter(|node| !down.contains(node)).collect();
             let Some(&first) = nodes.first() else {
@@ -178,15 +180,16 @@ impl<'a> Sweep<'a> {
                 1
             };
             to_ask.extend(next_nodes.drain(..at_once).map(|node| (key, node)));
-            queues.insert(key, Queue { nodes, unanswered, next_nodes });
+            queues.insert(key, Queue { nodes, unanswered, next_nodes, has_failed: false });
         }
         let (unclean, last_empty) = (FxHashSet::default(), Instant::now());
+        let to_ask = Backlog::from_iter(to_ask);
         Ok(Sweep { to_ask, queues, in_flight: 0, unclean, deliveries, last_empty, limit, display })
     }
 
     /// The queues whose sweep was not clean. Fails if the sweep gave up.
     pub fn into_unclean(self) -> Result<Vec<Key>, NotDrained> {
-        let Some((key, node)) = self.to_ask.front() else { return Ok(Vec::from_iter(self.unclean)) };
+        let Some((key, node)) = self.to_ask.oldest() else { return Ok(Vec::from_iter(self.unclean)) };
         let failed = match self.deliveries.serves {
             Serves::All => format!("{node} did not answer"),
             Serves::Leader => "no node answered".to_owned(),
@@ -197,11 +200,15 @@ impl<'a> Sweep<'a> {
 
 impl Source for Sweep<'_> {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        let (key, node) = self.to_ask.pop_front()?;
-        let Some(permit) = lanes.only(node, key, Intent::Dequeue, now) else {
-            self.to_ask.push_back((key, node));
-            return None;
-        };
+        // A retry that its node can't take must not cost an ordinary request its turn.
+        let (key, permit) = (0..2).find_map(|_| {
+            let (key, node) = self.to_ask.pop()?;
+            let permit = lanes.only(node, key, Intent::Dequeue, now);
+            if permit.is_none() {
+                self.to_ask.push((key, node), self.queues[&key].has_failed);
+            }
+            Some((key, permit?))
+        })?;
         self.in_flight += 1;
         Some(Job {
             key,
@@ -218,6 +225,7 @@ impl Source for Sweep<'_> {
         self.in_flight -= 1;
         let (key, mut node) = (job.key, job.permit.lane.node);
         let queue = self.queues.get_mut(&key).expect("a sweep asks only about its queues");
+        queue.has_failed |= !matches!(answer, Answer::Ok(_));
         if let Answer::Ok(_) = answer {
             self.deliveries.followers.remove(&(key, node));
         } else if self.deliveries.serves == Serves::Leader {
@@ -228,7 +236,9 @@ impl Source for Sweep<'_> {
         if *answer == Answer::Ok(Reply::Saw(None)) {
             queue.unanswered -= 1;
             self.last_empty = now;
-            self.to_ask.extend(queue.next_nodes.pop_front().map(|next| (key, next)));
+            if let Some(next) = queue.next_nodes.pop_front() {
+                self.to_ask.push((key, next), queue.has_failed);
+            }
             return;
         }
         // The other nodes may still show a loss.
@@ -237,7 +247,8 @@ impl Source for Sweep<'_> {
         {
             queue.next_nodes.push_back(std::mem::replace(&mut node, next));
         }
-        self.to_ask.push_back((key, node));
+        // An audit queue may need thousands of dequeues, one after another, so none may wait behind all the other queues.
+        self.to_ask.push((key, node), queue.has_failed || self.deliveries.serial.contains(&key.0));
         if *answer != Answer::Failed {
             self.unclean.insert(key);
         }
@@ -253,7 +264,7 @@ impl Source for Sweep<'_> {
             let has_room = self.to_ask.len() < MAX_PENDING_DEQUEUES;
             let more = least.saturating_sub(queue.unanswered).max(has_room.into());
             queue.unanswered += more;
-            self.to_ask.extend(repeat_n((key, node), more));
+            (0..more).for_each(|_| self.to_ask.push((key, node), queue.has_failed));
         }
     }
 

@@ -12,7 +12,8 @@
 //!   every key that was written in the last seconds, since a restart or a snapshot may have skipped just one of those.
 //!
 //! These reads are sent ahead of the plan's rate. They take the place of the operations that an unavailable store could
-//! not be sent, or else of later ordinary reads.
+//! not be sent, or else of later ordinary reads. Under frequent faults they would take a third of a heavy load, so they have
+//! a budget. Once that is spent, a leader's sweep ends with the last of the recent writes.
 
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,11 @@ const ONE_ELECTION: Duration = Duration::from_millis(250);
 /// The reads may be this far ahead of the driver's rate, within these numbers. Those of leaders may be half as far again.
 const MAX_LEAD: (Duration, usize, usize) = (Duration::from_millis(500), 128, 2048);
 
+/// Each second adds this share of the driver's rate to the budget, and at least so many reads.
+const BUDGET_A_SECOND: (f64, f64) = (0.125, 1000.0);
+/// So many reads may be saved up, or owed.
+const MAX_BUDGET: f64 = 8192.0;
+
 /// How far back a leader's sweep has every write.
 const RECENT: Duration = Duration::from_secs(3);
 
@@ -65,6 +71,20 @@ struct Sweep {
     /// The keys at risk that a leader has yet to be asked for, and then those of the recent writes. The next is last.
     at_risk: Vec<Key>,
     recent: Option<Vec<Key>>,
+}
+
+/// A token bucket of reads.
+struct Budget {
+    reads: f64,
+    per_second: f64,
+    updated: Option<Instant>,
+}
+
+impl Budget {
+    fn refill(&mut self, now: Instant) {
+        let passed = now - self.updated.replace(now).unwrap_or(now);
+        self.reads = (self.reads + self.per_second * passed.as_secs_f64()).clamp(-MAX_BUDGET, MAX_BUDGET);
+    }
 }
 
 pub struct Rereads {
@@ -88,6 +108,7 @@ pub struct Rereads {
     /// How many ordinary reads are still to be left out.
     lead: usize,
     max_lead: usize,
+    budget: Budget,
     in_flight: Vec<(Key, Instant)>,
     max_in_flight: usize,
 }
@@ -109,6 +130,11 @@ impl Rereads {
             asked_as_leader: FxHashMap::default(),
             lead: 0,
             max_lead: rate.map_or(most, |rate| (rate * time.as_secs_f64()) as usize).clamp(least, most),
+            budget: Budget {
+                reads: MAX_BUDGET,
+                per_second: (BUDGET_A_SECOND.0 * rate.unwrap_or(0.0)).max(BUDGET_A_SECOND.1),
+                updated: None,
+            },
             in_flight: Vec::new(),
             max_in_flight: workers.div_ceil(3).min(128),
         }
@@ -183,6 +209,7 @@ impl Rereads {
         now: Instant,
         mut send: impl FnMut(Reread) -> Option<T>,
     ) -> Option<T> {
+        self.budget.refill(now);
         while self.lead < self.max_lead * 3 / 2 && self.in_flight.len() < self.max_in_flight {
             // Half of the lead is kept for the keys that the next fault puts at risk.
             let read = (self.next_of_a_sweep(0, written))
@@ -190,6 +217,7 @@ impl Rereads {
                 .or_else(|| (self.lead < self.max_lead / 2).then(|| self.next_of_a_sweep(1, written))?)?;
             if let Some(sent) = send(read) {
                 self.lead += 1;
+                self.budget.reads -= 1.0;
                 self.in_flight.push((read.key, now));
                 return Some(sent);
             }
@@ -224,12 +252,12 @@ impl Rereads {
         let mut sweep = self.sweeps[rank].pop_front()?;
         let Replica { node, shard, leads } = sweep.replica;
         let recent = sweep.recent.get_or_insert_with(|| match leads {
-            true => Vec::from_iter(recent_keys(written).filter(|key| !sweep.at_risk.contains(key)))
-                .into_iter()
-                .rev()
-                .collect(),
+            true => Vec::from_iter(recent_keys(written, &sweep.at_risk)).into_iter().rev().collect(),
             false => Vec::new(),
         });
+        if leads && self.budget.reads <= 0.0 && sweep.at_risk.is_empty() && recent.is_empty() {
+            return None;
+        }
         let key = (sweep.at_risk.pop())
             .or_else(|| recent.pop_if(|_| self.rng.random_ratio(3, 4)))
             .or_else(|| self.rng.random_ratio(1, 4).then(|| by_age(&self.at_risk, &mut self.rng))?)
@@ -247,8 +275,9 @@ impl Rereads {
 }
 
 /// The keys of the last seconds in which there were writes, each once, the newest first.
-fn recent_keys(written: &WriteHistory) -> impl Iterator<Item = Key> {
-    let (newest, mut seen) = (written.newest_first().next().map(|(_, at)| at), FxHashSet::default());
+fn recent_keys(written: &WriteHistory, except: &[Key]) -> impl Iterator<Item = Key> {
+    let newest = written.newest_first().next().map(|(_, at)| at);
+    let mut seen = FxHashSet::from_iter(except.iter().copied());
     let recent = written.newest_first().take_while(move |&(_, at)| Some(at + RECENT) > newest);
     recent.map(|(key, _)| key).filter(move |&key| seen.insert(key))
 }

@@ -109,3 +109,18 @@ fn a_new_leader_is_asked_for_each_of_the_latest_writes_and_only_once_for_one_ele
     driver.rereads.recovered(Replica { node: NodeId(1), ..leader }, 1, driver.start + MS * 200);
     assert_eq!(driver.reads().len(), 500);
 }
+
+#[test]
+fn frequent_elections_cut_the_sweeps_of_a_heavy_load_short_but_each_has_every_recent_write() {
+    let (mut driver, mut sweeps) = (Driver::new(), Vec::new());
+    driver.rereads = Rereads::new(Some(8000.0), 400, SmallRng::seed_from_u64(1));
+    for election in 0..40 {
+        driver.start += MS * 500;
+        driver.rereads.left_out(4000);
+        driver.rereads.recovered(Replica { leads: true, ..follower(election % 3) }, 1, driver.start);
+        let keys = Vec::from_iter(driver.reads().into_iter().map(|(key, _)| key));
+        assert_eq!(BTreeSet::from_iter(&keys).len(), 1000);
+        sweeps.push(keys.len());
+    }
+    assert!(sweeps[0] == 2048 && sweeps[20..].iter().all(|&reads| reads < 1450), "{sweeps:?}");
+}

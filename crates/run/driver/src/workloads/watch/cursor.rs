@@ -36,6 +36,11 @@ impl Cursor {
         self.keys
     }
 
+    /// Whether it is a watch from now that has delivered nothing.
+    pub fn awaits_first_event(&self) -> bool {
+        self.from_now
+    }
+
     pub fn has_passed(&self, revision: Revision) -> bool {
         self.next.is_some_and(|next| next > revision)
     }

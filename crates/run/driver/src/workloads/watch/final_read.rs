@@ -110,8 +110,11 @@ impl Watches {
         }
         // An update that timed out owes its events if this read shows it, and they come before the marker's.
         // The read may fail, since an adapter need answer reads only if the store compacts.
-        let read = session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
-        self.state_reads.are_answered.fetch_or(read.ok().is_some(), Relaxed);
+        let is_read =
+            session.read_at(None, group, Call::Read { keys: KEYS_AND_MARKER }).await?.ok().is_some();
+        if self.state_reads.are_answered.fetch_or(is_read, Relaxed) && !is_read && session.is_healed() {
+            return Ok(None);
+        }
         for _ in 0..session.tries() {
             let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
             match session.call(To::Any, group, Call::Update(update.clone())).await? {

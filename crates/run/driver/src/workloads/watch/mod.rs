@@ -42,6 +42,7 @@ const STALL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_s
 /// How often an aimed step polls for the event of its update. The gaps double, and add up to 2.6 s.
 const OWED_POLLS: u32 = 10;
 const FIRST_POLL_GAP: Duration = Duration::from_millis(5);
+const LATE_POLL_GAP: Duration = Duration::from_millis(250);
 /// The parts of a group: any update, and one of several keys.
 const ANY_UPDATE: Part = 0;
 const SEVERAL_KEYS: Part = 1;
@@ -62,6 +63,8 @@ pub(super) struct Watches {
     /// Whether a final read has had a progress notice.
     has_final_notice: AtomicBool,
     state_reads: StateReads,
+    /// For how long an owed watch from now may be polled beyond its [`OWED_POLLS`]. The one worker that does so holds the lock.
+    patience: tokio::sync::Mutex<Duration>,
 }
 
 pub(super) struct Watcher {
@@ -92,6 +95,7 @@ impl Watches {
             compactions,
             has_final_notice: AtomicBool::new(false),
             state_reads: StateReads::default(),
+            patience: (driver.plan.store.ready.heal / 4).into(),
         }
     }
 
@@ -155,6 +159,18 @@ impl Watches {
                 break;
             }
             session.sleep(FIRST_POLL_GAP * ((1 << polls) / 2)).await?;
+            self.read(session, watcher).await?;
+        }
+        Ok(())
+    }
+
+    /// A store's events may lag for longer than a group lasts, and then no watch of the load gets its first one. Only one
+    /// worker waits, or a store that delivers nothing would hold them all.
+    async fn await_first_event(&self, session: &mut WatchSession, watcher: &mut Watcher) -> Result<()> {
+        let Ok(patience) = self.patience.try_lock() else { return Ok(()) };
+        let deadline = Instant::now() + *patience;
+        while watcher.cursor.is_open() && watcher.cursor.awaits_first_event() && Instant::now() < deadline {
+            session.sleep(LATE_POLL_GAP).await?;
             self.read(session, watcher).await?;
         }
         Ok(())
@@ -266,7 +282,9 @@ impl SessionWorkload for Watches {
         } else if !watches_first {
             return Ok(());
         }
-        self.read_past(session, watcher.as_mut().expect("a watch has just been opened"), latest).await
+        let watcher = watcher.as_mut().expect("a watch has just been opened");
+        self.read_past(session, watcher, latest).await?;
+        self.await_first_event(session, watcher).await
     }
 
     async fn final_read(&self, session: &mut WatchSession, group: Key) -> Result<bool> {

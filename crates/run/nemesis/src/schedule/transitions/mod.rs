@@ -103,7 +103,8 @@ impl Transitions {
         self.count_crash_points(episode);
         self.count_timed_action(episode);
         if let Some(Ending::Recovered(at)) = episode.ending {
-            self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
+            let from = self.run.map_or(episode.began, |run| run.from) + episode.idle_time();
+            self.run = Some(Interval { from, until: at });
             self.spent += if episode.name == SCRIPT_NAME { at.since(episode.began) } else { Duration::ZERO };
         }
     }

@@ -63,6 +63,43 @@ async fn a_starved_store_runs_for_its_share_of_the_time_across_a_pause_and_a_res
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_thread_stalls_between_two_locked_sections_while_another_runs_and_only_during_the_fault() {
+    let nodes = Nodes::start("exec scenes stale_check").await;
+    sleep(millis(30_000)).await;
+    assert!(!nodes.log().contains("missed terms") && !nodes.holds(Condition::ThreadStalled).await);
+    nodes.confirm(Action::StallThreads { longest: millis(200) }).await;
+    sleep(millis(60_000)).await;
+    assert!(nodes.log().matches("missed terms").count() >= 10, "{}", nodes.log());
+    nodes.confirm(Action::StallThreads { longest: Duration::ZERO }).await;
+    sleep(millis(100)).await;
+    let healed = nodes.log();
+    sleep(millis(30_000)).await;
+    assert!(nodes.log() == healed && nodes.holds(Condition::ThreadStalled).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_cost_a_busy_process_far_fewer_signals_than_it_makes_calls() {
+    let nodes = Nodes::start("exec scenes busy_locks").await;
+    nodes.confirm(Action::StallThreads { longest: millis(2) }).await;
+    sleep(millis(5000)).await;
+    let counters = nodes.cluster.with_simulation(|it| it.counters());
+    assert!(counters.calls > 10_000 && counters.traps < counters.calls / 3, "{counters:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_outlast_a_restart_and_their_heal_ends_one_that_has_begun() {
+    let nodes = Nodes::start(TICKER).await;
+    nodes.confirm(Action::Kill).await;
+    nodes.confirm(Action::StallThreads { longest: millis(60_000) }).await;
+    sleep(millis(100)).await;
+    assert!(!nodes.holds(Condition::ThreadStalled).await);
+    nodes.confirm(Action::Start).await;
+    assert!(nodes.ticks_in(millis(1000)).await.is_empty() && nodes.holds(Condition::ThreadStalled).await);
+    nodes.confirm(Action::StallThreads { longest: Duration::ZERO }).await;
+    assert!(nodes.ticks_in(millis(1000)).await.len() > 70);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_share_of_the_cpu_that_is_not_enforced_is_not_confirmed() {
     let nodes = Nodes::start("while :; do read -t 0.001 < <(sleep 1); done").await;
     let cluster = nodes.cluster.clone();

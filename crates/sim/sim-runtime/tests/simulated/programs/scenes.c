@@ -30,6 +30,44 @@ static void lost_update(void) {
     printf("%ld", 30000 - balance);
 }
 
+static long term;
+
+// Checks the term in one locked section and acts on it in the next, with no call between them.
+static void *propose(void *unused) {
+    for (;; usleep(20000)) {
+        pthread_mutex_lock(&mutex);
+        long checked = term;
+        pthread_mutex_unlock(&mutex);
+        pthread_mutex_lock(&mutex);
+        long missed = term - checked;
+        pthread_mutex_unlock(&mutex);
+        if (missed >= 3) dprintf(1, "missed terms\n");
+    }
+    return NULL;
+}
+
+// A term begins every 10 ms, so a proposal misses three only if its thread stands still for 20 ms while this one runs.
+static void stale_check(void) {
+    pthread_t thread;
+    for (int index = 0; index < 4; index++) pthread_create(&thread, NULL, propose, NULL);
+    for (;; usleep(10000)) pthread_mutex_lock(&mutex), term++, pthread_mutex_unlock(&mutex);
+}
+
+static void *lock_often(void *unused) {
+    for (;; usleep(100)) {
+        pthread_mutex_lock(&mutex), term++, pthread_mutex_unlock(&mutex);
+        pthread_mutex_lock(&mutex), term--, pthread_mutex_unlock(&mutex);
+    }
+    return NULL;
+}
+
+// Passes the library's atomic instructions from two callers, thousands of times a second.
+static void busy_locks(void) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, lock_often, NULL);
+    lock_often(NULL);
+}
+
 static volatile long flag, phase;
 
 static void *raise_flag(void *unused) {
@@ -46,6 +84,18 @@ static void busy_wait(void) {
         while (!flag) phase = (phase + 1) % 16;
         pthread_join(thread, NULL);
     }
+}
+
+static long turns;
+
+// As a JVM waits for its compiler: it has generated code, and counts its turns with an atomic instruction.
+static void counted_wait(void) {
+    pthread_t thread;
+    mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (!arguments[2]) pthread_create(&thread, NULL, raise_flag, NULL);
+    else pthread_create(&thread, NULL, (void *)pause, NULL);
+    while (!flag) __atomic_add_fetch(&turns, 1, __ATOMIC_SEQ_CST), phase++;
+    printf("%s", turns == phase ? "counted" : "miscounted");
 }
 
 static int log_file;
@@ -140,5 +190,6 @@ int main(int length, char **list) {
 #define SCENE(name) if (!strcmp(list[1], #name)) return name(), 0
     SCENE(lost_update); SCENE(write_during_sync); SCENE(mapped_stores); SCENE(save); SCENE(echo_server); SCENE(echo_client);
     SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm); SCENE(ticker);
+    SCENE(counted_wait); SCENE(stale_check); SCENE(busy_locks);
     return 2;
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
-use std::time::Instant;
 
 use checker::{CheckResult, Limits};
-use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, evidence, jsonl};
+use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, TimeLimit, evidence, jsonl};
 use rustc_hash::FxHashMap;
 use verdict::{Tally, Violation};
 
@@ -82,8 +81,8 @@ impl Search {
             let op = by_id[&shown.id];
             verifier::as_write(op).filter(|_| shown.call != op.call).unwrap_or_else(|| op.clone())
         };
-        let (began, mut drained) = (Instant::now(), recorded.drained);
-        while let Some(time) = self.limits.time.checked_sub(began.elapsed()) {
+        let (time_limit, mut drained) = (TimeLimit::after(self.limits.time), recorded.drained);
+        while let Some(time) = time_limit.left() {
             ops = ops.into_iter().filter_map(|op| self.waivers.apply(op)).collect();
             let history = KeyHistory { drained, ops: &ops, ..recorded };
             let (kind, explanation, shown) = match checker::check(history, &Limits { time, ..self.limits }) {
