@@ -19,6 +19,8 @@ pub mod obligations;
 mod payload;
 mod problem;
 mod progress;
+pub mod spans;
+pub mod starvation;
 mod store_failure;
 pub mod timeline;
 pub mod transitions;

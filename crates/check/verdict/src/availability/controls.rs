@@ -10,7 +10,7 @@ use std::time::Duration;
 use history::{Interval, Time};
 use results::event_log::{Controls, HealthEvent, LoggedEvent, RunEvent, Tally};
 
-use super::spans::{Spans, length};
+use results::spans::{Spans, length};
 
 const MAX_CHANCE: f64 = 1e-6;
 

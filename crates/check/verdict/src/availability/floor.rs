@@ -10,8 +10,8 @@ use history::Interval;
 use plan::Serves;
 use results::journal::{Nodes, last_quarter, names};
 
-use super::spans::length;
 use crate::{Facts, Load, Obligation, Wait};
+use results::spans::length;
 
 /// The only success in a shorter interval may be one that the record can't place on either side of its beginning.
 const SHORT: Duration = Duration::from_secs(1);

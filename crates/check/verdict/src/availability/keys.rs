@@ -11,8 +11,8 @@ use results::event_log::{Failures, LoggedEvent, RunEvent, ServiceEvent, Subject}
 use results::journal::Nodes;
 
 use super::silence::{Silence, What};
-use super::spans::{Spans, earlier, later, overlap};
 use super::windows::{Owes, Window};
+use results::spans::{Spans, earlier, later, overlap};
 
 /// A driver's clock and the nemesis's may disagree on whether a success came before a window's end by this much.
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::slews::{slewed_intervals, slews_first_parts};
-use super::spans::{Spans, length, overlap};
 use crate::attribution::{Effect, Excuse};
 use crate::{Facts, Reason, coverage};
+use results::spans::{Spans, length, overlap};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;

@@ -13,9 +13,9 @@ use super::controls::{ControlLog, ProbedWait};
 use super::keys::Probes;
 use super::silence::{Silence, What};
 use super::slews::Slews;
-use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
 use crate::{Facts, Obligation};
+use results::spans::{Spans, earlier, length};
 
 /// How much longer a limit can become because the tester sent nothing, outside incidents. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);

@@ -20,7 +20,6 @@ mod recovery;
 mod services;
 mod silence;
 mod slews;
-mod spans;
 mod windows;
 mod wording;
 
@@ -42,9 +41,9 @@ pub use self::live::LiveQuestions;
 pub(crate) use self::objectives::objectives;
 use self::services::Services;
 use self::silence::{Silence, What};
-pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
 use crate::{Facts, Obligation, Reason, ServiceAnswers, Wait, known};
+pub(crate) use results::spans::Spans;
 
 const MIN_PROBES: u32 = Subject::MIN_PROBES;
 /// The keys that the load touches this soon after the store is ready are the sample of its shards.

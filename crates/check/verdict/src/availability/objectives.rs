@@ -9,9 +9,9 @@ use results::event_log::{HealthEvent, RunEvent};
 
 use super::latency::latency;
 use super::recovery::recoveries;
-use super::spans::length;
 use crate::attribution::Timeline;
 use crate::{Analysis, Availability, Facts, Reason};
+use results::spans::length;
 
 /// What was missed, or else why the limit is not known to be met. `None` if it is.
 pub(super) type Shortfall = Option<Result<StoreFailure, Reason>>;

@@ -16,10 +16,10 @@ use super::MIN_PROBES;
 use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::services::Services;
 use super::slews::Slews;
-use super::spans::{Spans, earlier, later, length};
 use super::windows::{End, Owes, Window, Windows};
 use crate::attribution::Excuse;
 use crate::{Analysis, Facts, Obligation, Wait};
+use results::spans::{Spans, earlier, later, length};
 
 /// The longest recovery that is the store's doing, or else the longest in doubt.
 pub(super) fn recoveries(

@@ -10,10 +10,10 @@ use results::obligations::after_each_heal;
 
 use super::MIN_PROBES;
 use super::silence::{Silence, What};
-use super::spans::{Spans, earlier, later};
 use super::windows::{End, ReadinessWait, Window, Windows};
 use crate::migration::Version;
 use crate::{Facts, Obligation, Wait};
+use results::spans::{Spans, earlier, later};
 
 /// A request that was sent less than the limit divided by this before a success may only have been in flight.
 const IN_FLIGHT_DIVISOR: u32 = 10;

@@ -8,8 +8,8 @@ use results::event_log::Subject;
 use results::journal::{Nodes, names};
 use results::obligations::Classifier;
 
-use super::spans::Spans;
 use crate::Obligation;
+use results::spans::Spans;
 
 pub(super) struct Silence {
     pub what: What,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use history::{Interval, NodeId, Time};
 use plan::{Fault, SLEW_PERCENTS};
 
-use super::spans::{Spans, length, overlap};
 use crate::Facts;
+use results::spans::{Spans, length, overlap};
 
 const STEEPEST: u32 = SLEW_PERCENTS.0 as u32;
 const GENTLE: u32 = SLEW_PERCENTS.1 as u32;

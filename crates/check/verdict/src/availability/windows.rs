@@ -6,8 +6,8 @@ use history::{Interval, Time};
 use results::event_log::{HealthEvent, RunEvent, ServiceEvent};
 use results::journal::Ending;
 
-use super::spans::{Spans, earlier, later, length};
 use crate::Facts;
+use results::spans::{Spans, earlier, later, length};
 
 /// The end of a window that is still open, or that lasted to the end of the run.
 const NEVER: Time = Time(i64::MAX);

@@ -28,6 +28,9 @@ pub enum HealthEvent {
     /// After a load that fell short, several calls that were alone in flight spent most of their time in the adapter's program,
     /// and each at least this long.
     AdapterWaits { delay: Duration },
+    /// Something outside the run took CPU time from this `machine`, whose processes got only `share_percent` of what they
+    /// wanted. The `nodes` run there. Unlike the others, this is logged whenever it happens. See [`crate::starvation`].
+    Starved { machine: String, nodes: BTreeSet<NodeId>, share_percent: u8, latest_wakeup: Duration },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 use history::{Interval, Time};
 
 /// Sorted intervals that neither overlap nor touch.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Spans(Vec<Interval>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Spans(Vec<Interval>);
 
 impl Spans {
     /// The whole spans that have some time in common with `interval`.
@@ -63,19 +63,19 @@ impl From<Spans> for Vec<Interval> {
     }
 }
 
-pub(super) fn overlap(one: Interval, other: Interval) -> Option<Interval> {
+pub fn overlap(one: Interval, other: Interval) -> Option<Interval> {
     let (from, until) = (later(one.from, other.from), earlier(one.until, other.until));
     (from.0 <= until.0).then_some(Interval { from, until })
 }
 
-pub(super) fn length(interval: Interval) -> Duration {
+pub fn length(interval: Interval) -> Duration {
     interval.until.since(interval.from)
 }
 
-pub(super) fn earlier(one: Time, other: Time) -> Time {
+pub fn earlier(one: Time, other: Time) -> Time {
     Time(one.0.min(other.0))
 }
 
-pub(super) fn later(one: Time, other: Time) -> Time {
+pub fn later(one: Time, other: Time) -> Time {
     Time(one.0.max(other.0))
 }
