@@ -189,6 +189,7 @@ impl Node {
                 wait::until(|| Ok(process.try_wait()?.is_some()))?;
             }
         }
+        crate::inside::remove_abandoned_cgroups();
         Ok(())
     }
 }

@@ -1,19 +1,22 @@
 //! A version 2 cgroup for the store, which is used to freeze it and to recognise its signals.
 //!
 //! The cgroup is the only resource that the kernel does not free by itself. Init removes it on exit, and
-//! holds a lock on it until then, so that a later node can recognise and remove one that was left behind.
+//! holds a lock on it until then, so that its sandbox or a later node can recognise and remove one that was left behind.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::unistd::{Pid, UnlinkatFlags, unlinkat};
 use rustix::fs::{FlockOperation, OFlags, flock};
 
-use crate::Beneath;
+use crate::{Beneath, wait};
 
 const PREFIX: &str = "faultline-node-";
+/// A process may stay in its cgroup for a moment after it has been reaped.
+const EMPTYING_TIME: Duration = Duration::from_secs(1);
 
 pub struct Cgroup {
     parent: Beneath,
@@ -84,7 +87,7 @@ impl Cgroup {
 
 impl Drop for Cgroup {
     fn drop(&mut self) {
-        // If this fails, a later node removes the cgroup.
+        // If this fails, the sandbox removes the cgroup.
         let _ = unlinkat(&self.parent, self.name.as_str(), UnlinkatFlags::RemoveDir);
     }
 }
@@ -97,14 +100,25 @@ fn own_cgroup() -> Result<PathBuf> {
     mount.zip(own).map(|(mount, own)| mount.join(own)).context("there is no version 2 hierarchy")
 }
 
-/// Removes abandoned cgroups. Several nodes may do so at once, so any step can find its work already done.
-fn sweep(parent: &Path) {
+/// Call it once an init has been reaped, since one that was killed has left its cgroup behind.
+pub fn remove_abandoned_cgroups() {
+    if let Ok(parent) = own_cgroup() {
+        let _ = wait::within(EMPTYING_TIME, || Ok(sweep(&parent)));
+    }
+}
+
+/// Removes abandoned cgroups, and returns whether none was still in use. Several nodes may do so at once, so any step can
+/// find its work already done.
+fn sweep(parent: &Path) -> bool {
+    let mut are_all_empty = true;
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry.file_name().to_string_lossy().starts_with(PREFIX)
             && let Ok(directory) = File::open(entry.path())
             && directory.try_lock().is_ok()
         {
-            let _ = fs::remove_dir(entry.path());
+            are_all_empty &=
+                !fs::remove_dir(entry.path()).is_err_and(|it| it.kind() == ErrorKind::ResourceBusy);
         }
     }
+    are_all_empty
 }

@@ -64,6 +64,7 @@ use std::process::ExitCode;
 pub use adapter::{WATCH_CHILDREN, confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
 pub(crate) use archive::unpack_plain_entries;
+pub(crate) use cgroup::remove_abandoned_cgroups;
 pub use disk::{lacks_at_most_mapped_pages, seems_intact};
 pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;

@@ -204,6 +204,16 @@ fn as_root_sigkill_of_the_owner_leaves_no_loop_device() {
 }
 
 #[test]
+fn as_root_the_cgroup_of_a_killed_init_goes_with_its_sandbox() {
+    let rig = Rig::running(1, script("sleep 1000"));
+    let cgroup = cgroup_of(rig.store(N1)).expect("cgroup v2 is mounted");
+    signal(rig.init(N1), "KILL");
+    drop(rig);
+    // Another test's sweep may hold the cgroup's lock, and be about to remove it.
+    assert!(eventually(|| !cgroup.exists()));
+}
+
+#[test]
 fn as_root_a_cgroup_left_by_a_killed_init_is_swept_and_a_live_one_is_not() {
     let rig = Rig::running(2, script(IDLE));
     let [dead, live] = [N1, N2].map(|node| cgroup_of(rig.store(node)).expect("cgroup v2 is mounted"));
