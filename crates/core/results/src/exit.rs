@@ -132,7 +132,7 @@ impl Exit {
 
     /// Whether a supervised server stopped in good order. That is no crash, but may have lost data.
     pub fn is_orderly_stop(&self) -> bool {
-        self.process == StoreProcess::Server && self.status.is_orderly() && !self.status.is_forced()
+        self.process == StoreProcess::Server && self.status.is_graceful()
     }
 }
 
@@ -168,6 +168,11 @@ impl ExitStatus {
     /// Whether the process had no chance to stop in good order.
     pub fn is_forced(&self) -> bool {
         self.is_any_of(&[SIGKILL, SIGQUIT])
+    }
+
+    /// Whether the process stopped in good order, as it must when it is asked to.
+    pub fn is_graceful(&self) -> bool {
+        self.is_orderly() && !self.is_forced()
     }
 
     pub fn is_sigkill(&self) -> bool {

@@ -408,7 +408,7 @@ impl Store {
     fn note_exit_before_kill(&mut self, end: Event) {
         let status = self.dumps().restore(end.pid, end.exit_status());
         let is_planned = status.is_sigkill()
-            || (self.stop_request.is_some() && status.is_orderly())
+            || (self.stop_request.is_some() && status.is_graceful())
             || self.preparation.is_completed_by(&status);
         if is_planned {
             return;
@@ -508,7 +508,7 @@ impl Store {
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
             self.note_servers_exit()?;
-            if let Some(request) = self.stop_request.clone().filter(|_| status.is_orderly()) {
+            if let Some(request) = self.stop_request.clone().filter(|_| status.is_graceful()) {
                 self.orphans = Some(Orphans::new(status, request));
                 if !self.supervised.is_known() {
                     // A server that has only just begun to listen must be looked for at once.
@@ -640,9 +640,9 @@ impl Store {
             // Init itself has just killed every process.
             true => !self.is_alive() && outside_signal != OutsideSignal::Seen,
             // A supervisor may restart its server.
-            false => outside_signal == OutsideSignal::None,
+            false => outside_signal == OutsideSignal::None || self.stop_request.is_some(),
         };
-        if status.is_orderly() && (is_asked || self.stop_request.is_some()) {
+        if status.is_orderly() && is_asked {
             self.own_restarts += u32::from(self.stop_request.is_none());
             return Ok(());
         }
@@ -691,7 +691,8 @@ impl Store {
             io_error: self.io_errors.at_exit(delivered_ago, Instant::now()),
             was_terminating: self.stop_request.is_some(),
             outside_signal: self.outside_signals.at_exit(&status),
-            is_self_inflicted: self.stop_request.is_none() && self.outside_signals.is_from_inside(&status),
+            is_self_inflicted: (self.stop_request.is_none() || status.is_sigkill())
+                && self.outside_signals.is_from_inside(&status),
             was_memory_tight: self.limiter.was_memory_tight(),
             unread_damage: self.unread_damage.at_exit(Duration::ZERO),
             deviation: deviations::of(pid),

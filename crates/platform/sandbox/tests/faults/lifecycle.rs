@@ -320,7 +320,7 @@ fn a_wrapper_does_not_hide_its_servers_segmentation_fault_behind_its_own_status(
 
 #[test]
 fn only_success_or_the_signal_itself_is_an_orderly_answer_to_sigterm() {
-    for (code, is_orderly) in [(0, true), (143, true), (139, false), (2, false)] {
+    for (code, is_orderly) in [(0, true), (143, true), (139, false), (2, false), (137, false), (131, false)] {
         let rig = Rig::running(1, script(&format!("trap 'exit {code}' TERM; echo up; sleep 1000 & wait")));
         rig.await_lines(N1, 1);
         rig.act(&[N1], Action::Terminate);
@@ -339,6 +339,18 @@ fn a_server_that_crashes_on_sigterm_is_seen_behind_a_wrapper_that_succeeds() {
     rig.act(&[N1], Action::Terminate);
     assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
     assert_eq!(exits(&rig), [ExitStatus::Code(2)]);
+}
+
+#[test]
+fn a_server_that_its_supervisor_kills_during_a_stop_has_crashed() {
+    let server = "$SIG{TERM} = sub { kill KILL, $$ }; print qq($$\\n); sleep 1000";
+    let rig =
+        serving(&format!("trap 'kill -TERM -1; wait; exit 0' TERM; (trap : TERM; serve '{server}') & wait"));
+    rig.await_lines(N1, 2);
+    await_server(&rig, 2);
+    rig.act(&[N1], Action::Terminate);
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+    assert_eq!(exits(&rig), [ExitStatus::Signal("SIGKILL".into())]);
 }
 
 /// The server's output needs `cat`, which must therefore outlive it.

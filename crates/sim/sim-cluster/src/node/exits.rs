@@ -108,7 +108,7 @@ impl Node {
             return self.note_helpers_exit(simulation, status);
         }
         // A supervisor may restart its server.
-        if status.is_orderly() && (!status.is_forced() || self.store.is_terminating()) {
+        if status.is_graceful() {
             self.exits.own_restarts += u32::from(!self.store.is_terminating());
             return Ok(());
         }
@@ -177,7 +177,7 @@ impl Node {
                 }
             },
             was_terminating,
-            is_self_inflicted: !was_terminating && status.is_sigkill_or_sigterm(),
+            is_self_inflicted: status.is_sigkill() || !was_terminating && status.is_sigkill_or_sigterm(),
             unread_damage: read_damage_at.map_or(Duration::MAX, |at| since_start.saturating_sub(at)),
             deviation: self.exits.deviation,
             ..Exit::new(self.random.random(), status)

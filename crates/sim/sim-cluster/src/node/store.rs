@@ -224,7 +224,7 @@ impl Node {
 
     pub(super) fn note_first_exit(&mut self, simulation: &mut Simulation, status: ExitStatus) -> Result<()> {
         let now = self.now(simulation);
-        if let Some(alive) = self.store.alive_mut().filter(|_| status.is_orderly())
+        if let Some(alive) = self.store.alive_mut().filter(|_| status.is_graceful())
             && let Some(request) = alive.stop_request.clone()
         {
             alive.orphans = Some((Orphans::new(status, request), now));
