@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
 use tempfile::TempDir;
+use verdict::RunResult;
+use walkdir::WalkDir;
 
 pub struct Scratch(TempDir);
 
@@ -42,6 +44,24 @@ impl Drop for Scratch {
         if thread::panicking() {
             self.0.disable_cleanup(true);
             eprintln!("the test's files are kept in {}", self.root().display());
+            print_reasons(self.root());
         }
+    }
+}
+
+/// CI keeps a test's output and not its files.
+fn print_reasons(root: &Path) {
+    let files = WalkDir::new(root).max_depth(4).into_iter().flatten();
+    for file in files.filter(|file| file.file_type().is_file() && file.file_name() == "result.json") {
+        let Ok(result) = serde_json::from_slice::<RunResult>(&fs::read(file.path()).unwrap_or_default())
+        else {
+            continue;
+        };
+        eprintln!("{}: {:?}", file.path().display(), result.run_verdict.verdict());
+        result
+            .run_verdict
+            .reasons()
+            .iter()
+            .for_each(|reason| eprintln!("  {:?}: {}", reason.verdict, reason.why));
     }
 }
