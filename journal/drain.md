@@ -27,7 +27,7 @@ the old one did not. That costs a second `redelivery`, 2 s by default.
 
 - **A marker can be held back too.** If a store keeps its newest 26 messages, one marker frees one of them. So fillers follow it. The last
   fillers are then held back in their turn, and as acknowledged enqueues they would be called lost. A new field in the history could exempt them, but every
-  reader of the format would have to know it. `unknown` already means "need not have taken effect", so they are recorded as that.
+  reader of the format would have to know it. `unknown` already means "need not have taken effect", so they were recorded as that. That was a wrong guess: it [hid real losses](bugs/X-105-lost-fillers.md), and the field now exists.
 - **A store that did lose messages can skip the canary.** After a power loss, NATS can deliver none of the next messages. Our first version sent 8 fillers a second,
   waited out its 32 s limit for the canaries themselves, and would have called a skip of over about 260 messages invalid. Now fillers double, and any two that are redelivered stand in for the canaries.
 - **A delivery can be tied to a connection** that an adapter's program keeps, so the canary never returns. A new `close` request alone would break

@@ -138,7 +138,6 @@ class Trial:
             checks=truth.checks,
             disruptions=self.disruptions,
             phases=rig.phases,
-            suspensions=rig.suspensions,
             queues={key: [each["value"] for each in queue] for key, queue in (truth.abandoned | truth.queues).items()},
             segments=truth.segments,
         )

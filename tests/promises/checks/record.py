@@ -138,9 +138,6 @@ def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict]
     """An answer must be an outcome if it came in time, or was to a read and came during the load."""
 
     def is_owed(r: dict) -> bool:
-        is_draining = r["t"] > load_end or max(each for each in run.log["suspensions"] if each[0] < r["t"])[1]
-        if r["f"] == "enqueue" and is_draining:  # It may be one of the drain's fillers, which are never `ok`.
-            return False
         is_in_time = r["answered"] < r["t"] + timeout_of(run, r) * 0.9 - run.slack
         return is_in_time or r["f"] in ("read", "read-list") and r["answered"] < load_end - S
 

@@ -65,7 +65,7 @@ impl<'a> Rules<'a> for Deliveries<'a> {
 impl Deliveries<'_> {
     fn is_culprit(&self, op: &Op) -> bool {
         let invented = |value| self.messages[value].enqueue.is_none_or(|enqueue| op.precedes(enqueue));
-        let lost = |value| self.history.drained && op.is_ok() && self.messages[value].deliveries == 0;
+        let lost = |value| self.history.drained && op.is_owed() && self.messages[value].deliveries == 0;
         seen(op).iter().any(invented) || written(op).is_some_and(lost)
     }
 }

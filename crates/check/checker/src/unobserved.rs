@@ -17,7 +17,7 @@ pub fn unobserved_writes(KeyHistory { model, ops, .. }: KeyHistory) -> u64 {
         }
         Some(GroupModel::Scan(settings)) if settings.values => of_scans(ops),
         Some(GroupModel::Eventual(_) | GroupModel::Ttl(_)) => {
-            unseen(ops.iter().filter(|op| op.is_ok()).filter_map(written), ops.iter().flat_map(seen))
+            unseen(ops.iter().filter(|op| op.is_owed()).filter_map(written), ops.iter().flat_map(seen))
         }
         _ => 0,
     }

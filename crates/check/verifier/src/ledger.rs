@@ -79,9 +79,9 @@ impl<E: Enqueues> Ledger<E> {
         account.operations = account.operations.saturating_add(1);
         match (&op.call, op.reply()) {
             _ if op.outcome == Outcome::Failed => {}
-            (&Call::Enqueue(Value::Int(value)), None | Some(Reply::Done)) => {
+            (&Call::Enqueue(Value::Int(value)), None | Some(Reply::Done | Reply::Unowed)) => {
                 self.recent.insert((queue, value), op.earliest());
-                if let Some(end) = op.end() {
+                if let Some(end) = op.end().filter(|_| op.is_owed()) {
                     // Rounding a start up can only keep a delivery from being matched.
                     let start = op.earliest().0.max(i64::MIN.into()) as i64;
                     self.owed.insert((queue, value), (start, end.0));

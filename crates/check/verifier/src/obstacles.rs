@@ -91,6 +91,7 @@ fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {
     }
     events.iter().find_map(|logged| match &logged.event {
         RunEvent::Reply(ReplyEvent::Unreadable { .. }) => Some(LOST_REPLY),
+        RunEvent::Reply(ReplyEvent::NotRedelivered { .. }) => Some("a queue did not redeliver a message"),
         RunEvent::Reply(ReplyEvent::BrokenModel { .. }) => Some("the model's file failed"),
         RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => {
             let may_be_excused = match exit.answers_outside_signal() || exit.is_orderly_stop() {

@@ -136,7 +136,7 @@ pub(crate) fn delivery_violations(history: KeyHistory<'_>) -> impl Iterator<Item
 
     history.ops.iter().filter(move |op| {
         let invented = |value| offered.get(value).is_none_or(|&since| op.latest() < since);
-        let lost = |value| history.drained && op.is_ok() && !delivered.contains(value);
+        let lost = |value| history.drained && op.is_owed() && !delivered.contains(value);
         seen(op).iter().any(invented) || written(op).is_some_and(lost)
     })
 }

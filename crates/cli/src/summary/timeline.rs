@@ -76,7 +76,7 @@ fn what(op: &Op) -> String {
         Outcome::Failed => format!("{call} (failed)"),
         Outcome::Unknown => format!("{call} (unknown)"),
         Outcome::Ok { reply, .. } => match reply {
-            Reply::Done | Reply::Swapped => call,
+            Reply::Done | Reply::Unowed | Reply::Swapped => call,
             Reply::Group(reply) => format!("{call} → {reply}"),
             Reply::Saw(value) => format!("{call} → {}", nullable(value)),
             Reply::List(values) => format!("{call} → {}", list(values)),

@@ -91,6 +91,7 @@ impl<W: Write> Writer<W> {
             Outcome::Failed => entry(":fail", argument(&op.call)),
             Outcome::Ok { reply, .. } => match reply {
                 Reply::Done | Reply::Swapped | Reply::Group(_) => entry(":ok", argument(&op.call)),
+                Reply::Unowed => format!("{}, :faultline/unowed true", entry(":ok", argument(&op.call))),
                 Reply::Saw(value) => entry(":ok", nullable(value)),
                 Reply::List(values) => {
                     entry(":ok", format!("[{}]", values.iter().map(atom).collect::<Vec<_>>().join(" ")))
@@ -221,5 +222,27 @@ mod tests {
         });
         let drain = summary.unwrap().last_drains[&ends[0].0].exact();
         assert!(ends[0].1 < drain && drain < ends[1].1);
+    }
+
+    #[test]
+    fn an_unowed_message_comes_back_as_that_from_both_formats() {
+        let model = Model::AtLeastOnceQueue;
+        let mut edn = Writer::new(Vec::new(), model, true).unwrap();
+        let mut jsonl = crate::jsonl::Writer::new(Vec::new(), crate::Header { model, hosts: None }).unwrap();
+        for (worker, reply) in [(0, Reply::Done), (1, Reply::Unowed)] {
+            let (id, call) = (OpId { worker, seq: 0 }, Call::Enqueue(worker.into()));
+            let (start, outcome) = (Time(0), Outcome::Ok { end: Time(1 + worker), reply });
+            let op = Op { id, call, start, outcome, skew: Skew(0), host: None, node: None, revisions: None };
+            edn.push("k0", &op).and(jsonl.push("k0", &op)).unwrap();
+        }
+        for file in [edn.finish().unwrap(), jsonl.finish(true).unwrap()] {
+            let mut replies = Vec::new();
+            let note = |entry: crate::Entry| {
+                replies.extend(entry.op.reply().cloned());
+                Ok(())
+            };
+            crate::read(io::Cursor::new(file), note).unwrap();
+            assert_eq!(replies, [Reply::Done, Reply::Unowed]);
+        }
     }
 }

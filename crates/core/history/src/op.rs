@@ -98,6 +98,9 @@ pub enum Reply {
     /// The reply to a `cas` that found something else.
     Refused(Found),
     Group(Arc<GroupReply>),
+    /// The reply to an enqueue that only pushes earlier messages through an at-least-once queue. A store may hold back its
+    /// last messages until more arrive, and no more will, so it need not deliver this one.
+    Unowed,
 }
 
 /// What a refused `cas` found in place of what it expected.
@@ -113,6 +116,11 @@ impl Op {
     /// The earliest moment at which it can have taken effect.
     pub fn earliest(&self) -> Moment {
         self.start.earliest(self.skew)
+    }
+
+    /// Whether the store has acknowledged it, and must keep what it wrote.
+    pub fn is_owed(&self) -> bool {
+        self.reply().is_some_and(|reply| *reply != Reply::Unowed)
     }
 
     /// The latest moment at which it can have taken effect.
@@ -190,7 +198,8 @@ impl Call {
             (Call::Group(call), Reply::Group(reply)) => call.service(reply),
             _ => Service {
                 read: matches!(self, Call::Read | Call::Dequeue),
-                write: !matches!(self, Call::Delete) & matches!(reply, Reply::Done | Reply::Swapped),
+                write: !matches!(self, Call::Delete)
+                    & matches!(reply, Reply::Done | Reply::Swapped | Reply::Unowed),
             },
         }
     }

@@ -48,6 +48,7 @@ pub mod tag {
     /// Since version 7, as is [`PACKED_REPLY`]. They replace [`GROUP_CALL`] and [`GROUP_REPLY`] wherever they can.
     pub const PACKED_CALL: u8 = 24;
     pub const PACKED_REPLY: u8 = 25;
+    pub const UNOWED: u8 = 26;
 
     /// On a start: a final read, or part of a drain.
     pub const FINAL: u8 = 0x20;

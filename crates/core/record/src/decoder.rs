@@ -36,7 +36,7 @@ impl Decoder {
             // A call in each arm lets an inlined visitor take the fields as they are, with no entry built.
             match tag & tag::KIND {
                 tag::READ..=tag::GROUP_CALL | tag::PACKED_CALL => visit(self.start(tag, input)?)?,
-                tag::FAILED..=tag::REFUSED_FINDING | tag::GROUP_REPLY | tag::PACKED_REPLY => {
+                tag::FAILED..=tag::REFUSED_FINDING | tag::GROUP_REPLY | tag::PACKED_REPLY | tag::UNOWED => {
                     visit(self.finish(tag, input)?)?
                 }
                 _ => visit(self.other(tag, input)?)?,
@@ -86,6 +86,7 @@ impl Decoder {
             tag::FAILED => Answer::Failed,
             tag::UNKNOWN => Answer::Unknown,
             tag::DONE => Answer::Ok(Reply::Done),
+            tag::UNOWED => Answer::Ok(Reply::Unowed),
             tag::SAW => Answer::Ok(Reply::Saw(input.value()?)),
             tag::LIST => Answer::Ok(Reply::List(self.list(input)?)),
             tag::GROUP_REPLY => Answer::Ok(Reply::Group(input.serialized()?)),

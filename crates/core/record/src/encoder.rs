@@ -256,7 +256,7 @@ impl Encoder {
 
     fn reply(&mut self, key: u64, reply: &Reply) {
         match reply {
-            Reply::Done | Reply::Swapped | Reply::Refused(Found::Untold) => {}
+            Reply::Done | Reply::Unowed | Reply::Swapped | Reply::Refused(Found::Untold) => {}
             Reply::Saw(value) => self.open.value(value.as_ref()),
             Reply::Refused(Found::Null) => self.open.value(None),
             Reply::Refused(Found::Value(value)) => self.open.value(Some(value)),
@@ -284,6 +284,7 @@ fn kind_of(answer: &Answer) -> u8 {
         Answer::Failed => tag::FAILED,
         Answer::Unknown => tag::UNKNOWN,
         Answer::Ok(Reply::Done) => tag::DONE,
+        Answer::Ok(Reply::Unowed) => tag::UNOWED,
         Answer::Ok(Reply::Saw(_)) => tag::SAW,
         Answer::Ok(Reply::List(_)) => tag::LIST,
         Answer::Ok(Reply::Swapped) => tag::SWAPPED,

@@ -47,7 +47,7 @@ pub fn fit(reply: &mut Reply) -> Result<(), OversizedReply> {
             Arc::make_mut(reply).visit_values(&mut shorten);
             postcard::experimental::serialized_size(reply).expect("replies have plain serde derives")
         }
-        Reply::Done | Reply::Swapped | Reply::Saw(None) | Reply::Refused(_) => 0,
+        Reply::Done | Reply::Unowed | Reply::Swapped | Reply::Saw(None) | Reply::Refused(_) => 0,
     };
     if bytes <= MAX_REPLY_BYTES { Ok(()) } else { Err(OversizedReply(bytes)) }
 }

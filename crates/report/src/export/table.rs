@@ -141,7 +141,7 @@ impl Rows {
 
         let (mut list, mut swapped, mut found, mut found_null) = (None, None, None, None);
         match reply {
-            None | Some(Reply::Done | Reply::Group(_)) => {}
+            None | Some(Reply::Done | Reply::Unowed | Reply::Group(_)) => {}
             Some(Reply::Saw(seen)) => value = seen.as_ref(),
             Some(Reply::List(values)) => list = Some(values.iter()),
             Some(Reply::Swapped) => swapped = Some(true),

@@ -103,7 +103,7 @@ impl<'a> Names<'a> {
             }
         }
         match op.reply() {
-            None | Some(Reply::Done) => {}
+            None | Some(Reply::Done | Reply::Unowed) => {}
             Some(Reply::Saw(value)) => self.add(&mut phrase, " → ", value.as_ref()),
             Some(Reply::List(values)) => self.add_list(&mut phrase, values),
             Some(Reply::Group(reply)) => phrase.say(&clip(&format!(" → {reply}"), LONGEST_CALL)),

@@ -73,7 +73,7 @@ impl UndeliveredMessages {
             let queue = self.queues.entry(*key).or_default();
             queue.operations = queue.operations.saturating_add(1);
             match op.call {
-                Call::Enqueue(Value::Int(value)) if op.is_ok() && !self.early.contains(&(*key, value)) => {
+                Call::Enqueue(Value::Int(value)) if op.is_owed() && !self.early.contains(&(*key, value)) => {
                     self.waiting.insert((*key, value), queue.enqueued(span(op)));
                 }
                 Call::Dequeue => self.note_dequeue(*key, op),

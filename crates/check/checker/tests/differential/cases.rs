@@ -100,7 +100,7 @@ fn garble(op: &mut Op, value: Option<Value>, random: &mut impl Rng) {
     let Outcome::Ok { reply, .. } = &mut op.outcome else { return };
     *reply = match &*reply {
         Reply::Group(_) => unreachable!("group models have their own tests"),
-        Reply::Done => Reply::Done,
+        Reply::Done | Reply::Unowed => reply.clone(),
         Reply::Saw(_) => Reply::Saw(value),
         Reply::Swapped => Reply::Refused(Found::Untold),
         Reply::Refused(_) => {

@@ -38,9 +38,19 @@ fn failed_draw(logged: &LoggedEvent) -> Option<String> {
     Some(format!("the model could not draw an operation: {detail}"))
 }
 
+/// The record has that message as delivered, so the checker can't miss it. A consumer that had crashed would have lost it.
+pub(crate) fn dropped_canary(facts: &Facts) -> Option<String> {
+    facts.log.iter().find_map(not_redelivered)
+}
+
+fn not_redelivered(logged: &LoggedEvent) -> Option<String> {
+    let RunEvent::Reply(ReplyEvent::NotRedelivered { detail }) = &logged.event else { return None };
+    Some(detail.clone())
+}
+
 /// Why the run can't pass, if this event alone shows that.
 pub fn rules_out_pass(logged: &LoggedEvent) -> Option<String> {
-    lost_reply(logged).or_else(|| failed_draw(logged))
+    lost_reply(logged).or_else(|| failed_draw(logged)).or_else(|| not_redelivered(logged))
 }
 
 /// Why the run can't pass, if this event is of a reply that was dropped.

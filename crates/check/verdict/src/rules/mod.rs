@@ -192,6 +192,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>
     let of_clients = (clients::broken_model(facts).into_iter())
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(unexplained_hangs(facts)))
+        .chain(clients::dropped_canary(facts))
         .chain(clients::misplaced_value(facts, analysis));
     let reasons = problems
         .chain(of_clients.map(Reason::suspicion))

@@ -191,6 +191,11 @@ impl<'h> Parser<'h> {
                 }
                 (other, _) => return Err(other.remedy("swapped", "true or false")),
             },
+            Call::Enqueue(_) if self.model.properties().redelivers => match &fields.unowed {
+                Field::Bool(true) => Reply::Unowed,
+                Field::Bool(false) | Field::Missing => Reply::Done,
+                other => return Err(other.remedy("unowed", "true or false")),
+            },
             Call::Write(_) | Call::Delete | Call::Append(_) | Call::Enqueue(_) => Reply::Done,
             Call::Group(call) => match call.parse_reply(group_reply.ok_or("`reply` is missing; add it")?) {
                 Ok(reply) if call.fits(&reply) => Reply::Group(reply.into()),

@@ -82,6 +82,8 @@ struct OpLine<'a> {
     swapped: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     found: Option<Datum<'a>>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unowed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     args: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -135,6 +137,7 @@ impl<'a> OpLine<'a> {
     fn with(self, reply: &'a Reply) -> OpLine<'a> {
         match reply {
             Reply::Done => self,
+            Reply::Unowed => OpLine { unowed: true, ..self },
             Reply::Group(reply) => OpLine { reply: Some(reply.to_json()), ..self },
             Reply::Saw(value) => OpLine { value: Some(value.into()), ..self },
             Reply::List(values) => OpLine { value: Some(Datum::List(values)), ..self },

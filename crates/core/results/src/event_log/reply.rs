@@ -32,6 +32,8 @@ pub enum ReplyEvent {
     OldKeyHeld { key: u64, digest: Option<String>, is_replaced: bool },
     /// The file of a team's own model failed to draw a call, which rules out a pass.
     BrokenModel { detail: String },
+    /// A queue redelivered some of the messages that the last drain left unacknowledged, and not all, which rules out a pass.
+    NotRedelivered { detail: String },
 }
 
 /// Why an operation's outcome lacks a value that the store returned.
@@ -51,9 +53,10 @@ impl ReplyEvent {
             | ReplyEvent::Unreadable { detail }
             | ReplyEvent::BrokenModel { detail }
             | ReplyEvent::Unanswered { detail, .. } => Some(detail),
-            ReplyEvent::Received { .. } | ReplyEvent::Unacknowledged(_) | ReplyEvent::OldKeyHeld { .. } => {
-                None
-            }
+            ReplyEvent::Received { .. }
+            | ReplyEvent::Unacknowledged(_)
+            | ReplyEvent::OldKeyHeld { .. }
+            | ReplyEvent::NotRedelivered { .. } => None,
         }
     }
 }

@@ -81,11 +81,6 @@ pub trait Decoder: Send + 'static {
         during: Range<Local>,
         is_late: bool,
     ) -> Decoded;
-
-    /// Whether a success is recorded as unknown, because nothing will look for its effect.
-    fn hides_success(&self) -> bool {
-        false
-    }
 }
 
 pub struct Decoded {
@@ -184,31 +179,23 @@ impl Call {
             let has_hung = answer == Answer::Unknown && has_waited;
             context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
         }
-        let mut finish = Finish { sent, received, answer, revisions };
-        let hidden = hide_success(&decoder, &mut finish.answer);
+        let finish = Finish { sent, received, answer, revisions };
         let open = context.late_replies.expected_from(&mut client).map(|late| {
             let overdue = writer.handle(worker).leave_open();
             context.finish_late(key, late, move |context, outcome| {
                 let received = context.clock.now();
-                let Decoded { mut answer, revisions, payload, .. } =
+                let Decoded { answer, revisions, payload, .. } =
                     decoder.decode(context, outcome, sent..received, true);
-                hide_success(&decoder, &mut answer);
                 overdue.finish(&Finish { sent, received, answer, revisions }, &payload);
             })
         });
         if open.is_none() {
             writer.finish(worker, &finish, &payload);
         }
-        let answer = hidden.unwrap_or(finish.answer);
+        let answer = finish.answer;
         let client = client.ok().filter(|_| answer != Answer::Unknown);
         Ended { answer, error_text, client, open }
     }
-}
-
-/// Returns the success that it has replaced, if any.
-fn hide_success(decoder: &impl Decoder, answer: &mut Answer) -> Option<Answer> {
-    (decoder.hides_success() && matches!(answer, Answer::Ok(_)))
-        .then(|| std::mem::replace(answer, Answer::Unknown))
 }
 
 pub fn timed_out<T>() -> Result<T, Failure> {

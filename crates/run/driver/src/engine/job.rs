@@ -89,8 +89,8 @@ pub enum Intent {
     ReadList,
     Append,
     Enqueue,
-    /// An enqueue that nothing will look for, and so is recorded as unknown even if it is acknowledged.
-    EnqueueFiller,
+    /// An enqueue whose message the store [need not deliver](history::Reply::Unowed).
+    EnqueueUnowed,
     Dequeue,
 }
 
@@ -154,7 +154,7 @@ impl Intent {
             Intent::Delete => Call::Delete,
             Intent::Cas { expect } => Call::Cas { expect: expect.map(Value::Int), value },
             Intent::Append => Call::Append(value),
-            Intent::Enqueue | Intent::EnqueueFiller => Call::Enqueue(value),
+            Intent::Enqueue | Intent::EnqueueUnowed => Call::Enqueue(value),
             Intent::Dequeue => Call::Dequeue,
         }
     }

@@ -71,6 +71,10 @@ impl ReplyLog {
         self.note(Instant::now()..Instant::now(), ReplyEvent::BrokenModel { detail });
     }
 
+    pub fn note_not_redelivered(&self, detail: String) {
+        self.note(Instant::now()..Instant::now(), ReplyEvent::NotRedelivered { detail });
+    }
+
     fn note(&self, during: Range<Instant>, event: ReplyEvent) {
         self.0.send_modify(|state| {
             // The driver may be lost at any time, so what may decide the verdict does not wait for its batch.

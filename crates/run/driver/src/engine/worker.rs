@@ -183,10 +183,6 @@ impl Decoder for JobDecoder {
         let (answer, error_text) = context.outcome(reply);
         Decoded { answer, error_text, revisions, payload }
     }
-
-    fn hides_success(&self) -> bool {
-        self.intent == Intent::EnqueueFiller
-    }
 }
 
 impl Worker {
@@ -219,7 +215,7 @@ impl Worker {
             }
             Intent::ReadList => Request::ReadList { key },
             Intent::Append => Request::Append { key, value },
-            Intent::Enqueue | Intent::EnqueueFiller => Request::Enqueue { key, value },
+            Intent::Enqueue | Intent::EnqueueUnowed => Request::Enqueue { key, value },
             Intent::Dequeue => Request::Dequeue { key },
         }
     }
@@ -320,10 +316,11 @@ impl WorkerContext {
     }
 
     fn reply(&self, key: Key, intent: Intent, response: &Response, during: Range<Local>) -> Option<Reply> {
-        use Intent::{Append, Cas, Delete, Dequeue, Enqueue, EnqueueFiller, Read, ReadList, Write};
+        use Intent::{Append, Cas, Delete, Dequeue, Enqueue, EnqueueUnowed, Read, ReadList, Write};
         let read = |bytes: &[u8]| self.payloads.read(bytes);
         Some(match (intent, response) {
-            (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
+            (Write | Delete | Append | Enqueue, Response::Done) => Reply::Done,
+            (EnqueueUnowed, Response::Done) => Reply::Unowed,
             (Read | Dequeue, Response::Value(value)) => Reply::Saw(
                 self.old_keys
                     .seen(key, value.as_deref(), self.payloads, during, |change| self.log_now(change))

@@ -131,6 +131,12 @@ impl WorkerPool {
         self.worker_context.late_replies.settle().await;
     }
 
+    /// Returns once that is in the record, since the drain's end would otherwise allow a pass.
+    pub async fn log_not_redelivered(&mut self, detail: String) {
+        self.worker_context.replies.note_not_redelivered(detail);
+        self.worker_context.replies.flush().await;
+    }
+
     pub fn unacknowledged(&self) -> Unacknowledged {
         self.worker_context.unacknowledged.clone()
     }

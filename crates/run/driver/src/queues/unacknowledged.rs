@@ -27,6 +27,11 @@ impl Unacknowledged {
         self.0.lock().requested.insert(value);
     }
 
+    /// Takes back a request, unless its delivery has already been left unacknowledged.
+    pub fn withdraw(&self, value: i64) {
+        self.0.lock().requested.remove(&value);
+    }
+
     /// Whether this delivery is to be left unacknowledged.
     pub fn claim(&self, key: Key, value: i64) -> bool {
         let Values { requested, left, hidden, .. } = &mut *self.0.lock();

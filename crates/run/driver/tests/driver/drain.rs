@@ -147,6 +147,54 @@ async fn a_store_that_skips_the_canaries_and_many_messages_after_them_is_caught(
     }
 }
 
+/// One queue, which is empty.
+async fn emptied(change: impl FnOnce(&mut State)) -> Rig {
+    let rig = Rig::start(&QUEUES.replace("keys = 3", "keys = 1")).await;
+    rig.load_until(|progress| progress.counts.ok > 30).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    change(&mut rig.store.state());
+    rig
+}
+
+async fn is_legal(rig: &Rig) -> bool {
+    let history =
+        KeyHistory { model: Model::AtLeastOnceQueue, drained: true, ops: &by_key(&rig.record().await)[&0] };
+    matches!(checker::check(history, &Limits::default()), CheckResult::Legal { .. })
+}
+
+/// The store holds back its last message, so 2 canaries get 8 fillers, and then 8 markers get 8 more.
+#[tokio::test(start_paused = true)]
+async fn a_lost_filler_is_a_violation() {
+    for kept in [2, 2 + 8 + 8] {
+        let rig =
+            emptied(|store| (store.held_back, store.enqueues_to_keep, store.enqueues_to_lose) = (1, kept, 1))
+                .await;
+        assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+        assert!(!is_legal(&rig).await, "after {kept} enqueues");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fillers_that_are_held_back_for_good_are_recorded_as_acknowledged_and_are_not_lost() {
+    let rig = emptied(|store| store.held_back = 12).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    let record = rig.record().await;
+    assert!(record.iter().all(|timed| timed.op.is_ok()));
+    assert!(record.iter().any(|timed| !timed.op.is_owed()));
+    assert!(is_legal(&rig).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_canary_that_never_comes_back_is_logged_and_the_drain_goes_on() {
+    for forgotten in [0, 1] {
+        let rig = emptied(|store| store.deliveries_to_forget = forgotten).await;
+        assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+        let is_logged =
+            |event: &RunEvent| matches!(event, RunEvent::Reply(ReplyEvent::NotRedelivered { .. }));
+        assert_eq!(rig.events().await.iter().filter(|logged| is_logged(&logged.event)).count(), forgotten);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_down_is_not_waited_for() {
     let rig = loaded(|store| store.frozen = Some(NodeId(2))).await;
@@ -187,6 +235,30 @@ async fn queues_whose_followers_refuse_clients_are_drained_at_the_leader() {
         rig.load_until(|progress| progress.counts.ok > 100).await;
         assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
         assert_legal(model, &rig.record().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fifo_drain_asks_the_node_that_serves_before_one_that_would_excuse_a_loss() {
+    for server in (0..3).map(NodeId) {
+        let rig = Rig::serving("leader", FIFO_QUEUES).await;
+        rig.store.state().only_server = Some(server);
+        rig.store.state().names_no_leader = true;
+        rig.load_until(|progress| progress.counts.ok > 200).await;
+        rig.ask(Stop::default()).await;
+        rig.store.state().followers_hang_up = true;
+        assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+        let record = rig.record().await;
+        let drain = || record.iter().filter(|timed| timed.is_final);
+        let is_empty = |op: &history::Op| op.reply() == Some(&history::Reply::Saw(None));
+        assert!(drain().any(|timed| !timed.op.is_ok()), "no follower was asked");
+        for unknown in drain().filter(|timed| !timed.op.is_ok()) {
+            let mut of_its_queue = drain().filter(|timed| timed.key == unknown.key);
+            assert!(
+                of_its_queue.any(|timed| is_empty(&timed.op) && timed.op.start.0 < unknown.op.start.0),
+                "{unknown:?}"
+            );
+        }
     }
 }
 

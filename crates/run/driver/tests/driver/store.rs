@@ -71,6 +71,9 @@ pub struct State {
     pub panics: bool,
     /// Every other node refuses every request.
     pub only_server: Option<NodeId>,
+    /// Those nodes close the connection, and so leave the outcome unknown.
+    pub followers_hang_up: bool,
+    pub names_no_leader: bool,
     /// Each delivery comes after so many answers of "empty".
     pub empty_answers_first: usize,
     /// So many deliveries are made, and their replies lost.
@@ -89,6 +92,10 @@ pub struct State {
     empty_answers: HashMap<Key, usize>,
     /// So many enqueues are acknowledged and dropped.
     pub enqueues_to_lose: usize,
+    /// So many enqueues are kept before the `enqueues_to_lose`.
+    pub enqueues_to_keep: usize,
+    /// So many deliveries delete their message without waiting for the acknowledgement.
+    pub deliveries_to_forget: usize,
     /// A delivery is hidden until the adapter closes its consumers.
     pub holds_until_closed: bool,
     /// The requests with these numbers fail, on connections that stay open.
@@ -247,6 +254,10 @@ impl Store {
                 (state.empty_node, state.replicas_copy) = (None, None);
                 return Ok(Response::Swapped);
             }
+            Request::Enqueue { value, .. } if state.enqueues_to_keep > 0 => {
+                state.enqueues_to_keep -= 1;
+                held.push_back(entry(value));
+            }
             Request::Enqueue { .. } if state.enqueues_to_lose > 0 => state.enqueues_to_lose -= 1,
             Request::Dequeue { .. } if state.idle_until > Some(now) => return Ok(Response::Value(None)),
             Request::Append { value, .. } | Request::Enqueue { value, .. } => held.push_back(entry(value)),
@@ -272,7 +283,12 @@ impl Store {
                     *replies_to_lose -= 1;
                     return Err(Failure::unknown("the reply was lost"));
                 }
-                return Ok(Response::Delivered(next.value.clone()));
+                let message = next.value.clone();
+                if state.deliveries_to_forget > 0 {
+                    state.deliveries_to_forget -= 1;
+                    held.retain(|entry| entry.value != message);
+                }
+                return Ok(Response::Delivered(message));
             }
         }
         Ok(Response::Done)
@@ -314,7 +330,7 @@ impl Adapter for Store {
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
-        Ok(vec![self.target.whole(Some(NodeId(0)))])
+        Ok(vec![self.target.whole(Some(NodeId(0)).filter(|_| !self.state().names_no_leader))])
     }
 }
 
@@ -360,7 +376,8 @@ impl Client for Connection {
                 return Ok(Response::Value(state.replicas_copy.clone()));
             }
             if state.only_server.is_some_and(|server| server != self.node) {
-                return Err(Failure::certain("not the leader"));
+                let failure = if state.followers_hang_up { Failure::unknown } else { Failure::certain };
+                return Err(failure("not the leader"));
             }
             let is_read =
                 matches!(request, Request::Read { .. } | Request::ReadList { .. } | Request::Dequeue { .. });

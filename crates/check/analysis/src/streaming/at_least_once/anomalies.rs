@@ -60,7 +60,7 @@ impl Anomalies {
             queue.settle_before(began, &mut self.counted);
             match (&op.call, op.reply()) {
                 (&Call::Enqueue(Value::Int(value)), _) if op.outcome != Outcome::Failed => {
-                    self.enqueued(&mut queue, (key, value), began, op.is_ok().then_some(ended))
+                    self.enqueued(&mut queue, (key, value), began, op.is_owed().then_some(ended))
                 }
                 (_, Some(&Reply::Saw(Some(Value::Int(value))))) => {
                     self.delivered(&mut queue, (key, value), ended)

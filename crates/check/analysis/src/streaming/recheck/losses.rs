@@ -27,7 +27,7 @@ pub(super) fn undelivered(ops: &[Op]) -> usize {
 }
 
 fn missing(ops: &[Op], seen: FxHashSet<&Value>, is_due: &dyn Fn(&Op) -> bool) -> usize {
-    let acknowledged = ops.iter().filter(|op| op.is_ok() && is_due(op)).filter_map(checker::written);
+    let acknowledged = ops.iter().filter(|op| op.is_owed() && is_due(op)).filter_map(checker::written);
     acknowledged.filter(|value| !seen.contains(value)).count()
 }
 

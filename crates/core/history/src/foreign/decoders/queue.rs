@@ -4,6 +4,7 @@ use super::drains::Drains;
 use super::{Completion, Decoder, Operation, list, misfit, seen, written};
 use crate::foreign::layout::Parts;
 use crate::foreign::output::{Origin, Output};
+use crate::foreign::syntax::Edn;
 use crate::{Call, Model, Options, Outcome, Reply, Shape, Value};
 
 pub(in crate::foreign) struct Queues<'a> {
@@ -93,9 +94,14 @@ impl Decoder for Queues<'_> {
         }
         let received = call.received_in_part(&completion).into_iter();
         let received = received.map(|message| (Call::Dequeue, origin.ok(Reply::Saw(Some(message)))));
-        for (call, outcome) in received.chain(call.expand(origin, &completion)?) {
+        let is_unowed = self.model.properties().redelivers
+            && matches!(&completion, Completion::Ok(parts) if parts.event.fields.get("faultline/unowed") == Some(&Edn::True));
+        for (call, mut outcome) in received.chain(call.expand(origin, &completion)?) {
+            if is_unowed && matches!(call, Call::Enqueue(_)) {
+                outcome = origin.ok(Reply::Unowed);
+            }
             match (&mut self.drains, &call, &outcome) {
-                (Some(drains), Call::Enqueue(message), Outcome::Ok { end, .. }) => {
+                (Some(drains), Call::Enqueue(message), Outcome::Ok { end, reply: Reply::Done }) => {
                     drains.enqueued(&key, message, *end);
                 }
                 (Some(drains), _, Outcome::Ok { reply: Reply::Saw(Some(message)), .. }) => {

@@ -285,6 +285,16 @@ impl Lanes {
         self.shards[self.shard_of(key)].leader
     }
 
+    /// The key's leader or, if the adapter names none, the node that last answered a read of its shard.
+    pub fn server_of(&self, key: Key) -> Option<NodeId> {
+        let shard = self.shard_of(key);
+        let answered_at = |&node: &NodeId| {
+            let lane = self.lanes.get(&LaneId { node, observes: true, shard })?;
+            (!lane.failing).then_some((lane.last_healthy, node))
+        };
+        self.leader_of(key).or_else(|| Some(self.nodes_of(key).iter().filter_map(answered_at).max()?.1))
+    }
+
     /// The key's leader, for `leader_share` of the draws.
     pub fn draw_leader(&mut self, key: Key) -> Option<NodeId> {
         self.leader_of(key).filter(|_| self.rng.random_bool(self.leader_share))

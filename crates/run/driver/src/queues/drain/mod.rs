@@ -5,7 +5,7 @@
 //! wrong. So an at-least-once queue has to prove it by what it delivers (`probes`), in this order:
 //!
 //! 1. It redelivers *canaries*, which were left unacknowledged after every other delivery that was.
-//! 2. It delivers *markers*, which were enqueued after every other message.
+//! 2. It delivers *markers*, which were enqueued after every other message that it owes.
 //!
 //! It is then swept until two of its sweeps in a row are clean (`sweep`), with the plan's `redelivery` between them.
 //! Before all this, every driver closes its consumers and waits for its timed-out requests to be sent. A FIFO queue gets
@@ -156,7 +156,8 @@ impl<'a> Drain<'a> {
         for _ in 0..ATTEMPTS {
             self.empty(&keys).await?;
             let canaries = self.probe(Kind::Canary, &keys).await?;
-            self.probe(Kind::Marker, &keys).await?;
+            self.report_missing_canary(&canaries, &keys).await;
+            self.deliver_markers(&keys).await?;
             self.sweep_until_clean(&keys).await?;
             let probed = keys.len();
             keys.retain(|&key| !canaries.cover_unknown_dequeues(key, &self.deliveries));
@@ -168,6 +169,32 @@ impl<'a> Drain<'a> {
             }
         }
         self.worker_pool.close_consumers().await;
+        Ok(())
+    }
+
+    /// The drain goes on, since such a queue may have lost the load's messages too, which only the drain can prove.
+    async fn report_missing_canary(&mut self, canaries: &Probes, keys: &[Key]) {
+        canaries.stop_withholding_acknowledgements();
+        let is_last_drain = self.resumed.is_none();
+        let owes = |&&key: &&Key| is_last_drain && canaries.owes_a_redelivery(key, &self.deliveries);
+        if let Some(key) = keys.iter().find(owes) {
+            let detail = format!(
+                "{key} redelivered one message that was left unacknowledged, and not another within {:?}, so it may \
+                 drop such messages; if the store takes longer, raise workload.redelivery",
+                self.limit
+            );
+            self.worker_pool.log_not_redelivered(detail).await;
+        }
+    }
+
+    /// The fillers that pushed the first markers through are owed too, so any that is missing gets markers after it.
+    async fn deliver_markers(&mut self, keys: &[Key]) -> anyhow::Result<()> {
+        let markers = self.probe(Kind::Marker, keys).await?;
+        let owing =
+            Vec::from_iter(keys.iter().copied().filter(|&key| markers.owes_a_filler(key, &self.deliveries)));
+        if !owing.is_empty() {
+            self.probe(Kind::LastMarker, &owing).await?;
+        }
         Ok(())
     }
 

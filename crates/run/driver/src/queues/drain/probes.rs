@@ -1,8 +1,8 @@
 //! The messages that a drain enqueues itself, to learn from their delivery how far the store has got.
 //!
 //! A store may hold back its last few messages until more arrive, so while a probe is late the drain sends
-//! *fillers* after it. The last fillers may themselves be held back, so the record gives a filler's outcome
-//! as unknown, and it is never reported as lost.
+//! *fillers* after it. The store owes a filler like any other message, provided that markers follow it. The fillers of the
+//! last markers may be held back for good, so only they are recorded as [unowed](history::Reply::Unowed).
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -33,6 +33,8 @@ pub enum Kind {
     /// A message whose first delivery is not acknowledged. It has arrived when it is delivered again.
     Canary,
     Marker,
+    /// A marker that no other follows.
+    LastMarker,
 }
 
 impl Kind {
@@ -41,14 +43,14 @@ impl Kind {
     fn per_queue(self) -> usize {
         match self {
             Kind::Canary => 2,
-            Kind::Marker => 8,
+            Kind::Marker | Kind::LastMarker => 8,
         }
     }
 
     pub fn verb(self) -> &'static str {
         match self {
             Kind::Canary => "redeliver",
-            Kind::Marker => "deliver",
+            Kind::Marker | Kind::LastMarker => "deliver",
         }
     }
 }
@@ -57,9 +59,15 @@ impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Kind::Canary => "canary",
-            Kind::Marker => "marker",
+            Kind::Marker | Kind::LastMarker => "marker",
         })
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Probe,
+    Filler,
 }
 
 /// The probes of one kind that the store has acknowledged, and the fillers that followed them.
@@ -73,13 +81,15 @@ pub struct Probes {
 struct Sent {
     probes: Vec<i64>,
     fillers: Vec<i64>,
+    /// Its acknowledgement may have come after the timeout, and then the record has it.
+    has_unknown_filler: bool,
 }
 
 impl Probes {
     pub async fn send(kind: Kind, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<Probes> {
         let unacknowledged = drain.worker_pool.unacknowledged();
         let mut probes = Probes { kind, sent: FxHashMap::default(), unacknowledged };
-        probes.enqueue(drain, Intent::Enqueue, keys.repeat(kind.per_queue())).await?;
+        probes.enqueue(drain, Role::Probe, keys.repeat(kind.per_queue())).await?;
         Ok(probes)
     }
 
@@ -87,7 +97,7 @@ impl Probes {
     /// delivered, since a consumer whose log has lost its tail skips as many new messages as were lost.
     pub async fn send_fillers(&mut self, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<()> {
         let deliveries = &drain.deliveries;
-        let is_late = |key: &Key| self.sent[key].probes.iter().any(|&value| deliveries.count(value) == 0);
+        let is_late = |&key: &Key| !self.all_delivered(key, deliveries);
         let share = MAX_FILLERS / keys.len();
         let batch = |key: Key| {
             let fillers = &self.sent[&key].fillers;
@@ -95,15 +105,36 @@ impl Probes {
             repeat_n(key, if is_moving { 0 } else { fillers.len().min(share) }.max(MIN_FILLERS))
         };
         let keys = keys.iter().copied().filter(is_late).flat_map(batch).collect();
-        self.enqueue(drain, Intent::EnqueueFiller, keys).await
+        self.enqueue(drain, Role::Filler, keys).await
     }
 
     /// A filler serves as well as a canary, but says nothing of the partition that a marker went to.
-    pub fn all_arrived(&self, key: Key, deliveries: &Deliveries) -> bool {
+    fn all_delivered(&self, key: Key, deliveries: &Deliveries) -> bool {
+        let is_delivered = |value: &i64| deliveries.count(*value) > 0;
         match self.kind {
-            Kind::Canary => self.arrived(key, deliveries).count() >= self.kind.per_queue(),
-            Kind::Marker => self.sent[&key].probes.iter().all(|&value| self.has_arrived(value, deliveries)),
+            Kind::Canary => self.values(key).filter(is_delivered).count() >= self.kind.per_queue(),
+            Kind::Marker | Kind::LastMarker => self.sent[&key].probes.iter().all(is_delivered),
         }
+    }
+
+    pub fn all_arrived(&self, key: Key, deliveries: &Deliveries) -> bool {
+        self.all_delivered(key, deliveries) && !self.owes_a_redelivery(key, deliveries)
+    }
+
+    /// Whether a delivery that was left unacknowledged has yet to be repeated.
+    pub fn owes_a_redelivery(&self, key: Key, deliveries: &Deliveries) -> bool {
+        self.values(key).any(|value| deliveries.count(value) > 0 && !self.has_arrived(value, deliveries))
+    }
+
+    pub fn owes_a_filler(&self, key: Key, deliveries: &Deliveries) -> bool {
+        let Sent { fillers, has_unknown_filler, .. } = &self.sent[&key];
+        *has_unknown_filler || fillers.iter().any(|&value| deliveries.count(value) == 0)
+    }
+
+    /// From now on every delivery is acknowledged, since nothing would wait for it to be repeated.
+    pub fn stop_withholding_acknowledgements(&self) {
+        let values = self.sent.keys().flat_map(|&key| self.values(key));
+        values.for_each(|value| self.unacknowledged.withdraw(value));
     }
 
     /// Whether the probes that are missing can be given up. That takes one redelivery, or the delivery of a
@@ -111,7 +142,9 @@ impl Probes {
     pub fn enough_arrived(&self, key: Key, deliveries: &Deliveries) -> bool {
         match self.kind {
             Kind::Canary => self.arrived(key, deliveries).next().is_some(),
-            Kind::Marker => self.sent[&key].fillers.iter().any(|&value| self.has_arrived(value, deliveries)),
+            Kind::Marker | Kind::LastMarker => {
+                self.sent[&key].fillers.iter().any(|&value| self.has_arrived(value, deliveries))
+            }
         }
     }
 
@@ -136,7 +169,7 @@ impl Probes {
     }
 
     fn values(&self, key: Key) -> impl Iterator<Item = i64> {
-        let Sent { probes, fillers } = &self.sent[&key];
+        let Sent { probes, fillers, .. } = &self.sent[&key];
         probes.iter().chain(fillers).copied()
     }
 
@@ -150,7 +183,9 @@ impl Probes {
     }
 
     /// Sends one message for each of `keys`. A queue may have no room for them all, so one that refuses is swept.
-    async fn enqueue(&mut self, drain: &mut Drain<'_>, intent: Intent, keys: Vec<Key>) -> anyhow::Result<()> {
+    async fn enqueue(&mut self, drain: &mut Drain<'_>, role: Role, keys: Vec<Key>) -> anyhow::Result<()> {
+        let is_unowed = (self.kind, role) == (Kind::LastMarker, Role::Filler);
+        let intent = if is_unowed { Intent::EnqueueUnowed } else { Intent::Enqueue };
         let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit);
         loop {
             let ((accepted, in_doubt), since) = (Default::default(), Instant::now());
@@ -158,15 +193,20 @@ impl Probes {
                 Enqueues { intent, to_send, in_flight: 0, accepted, in_doubt, since, patience: limit };
             run(drain.worker_pool, &mut source, drain.resumed.as_ref()).await?;
             for &(key, value) in &source.accepted {
-                self.expect(key, intent, value, &mut drain.deliveries);
+                self.expect(key, role, value, &mut drain.deliveries);
                 last_accepted = source.since;
             }
             to_send = source.to_send;
             // A probe that is acknowledged after its timeout is owed like any message, so a marker must follow it.
             drain.worker_pool.settle_late_replies().await;
-            if (self.kind, intent) == (Kind::Marker, Intent::Enqueue) {
+            if self.kind != Kind::Canary && role == Role::Probe {
                 to_send.iter().for_each(|key| _ = source.in_doubt.remove(key));
                 to_send.extend(source.in_doubt);
+            } else if role == Role::Filler {
+                source
+                    .in_doubt
+                    .iter()
+                    .for_each(|&key| self.sent.entry(key).or_default().has_unknown_filler = true);
             }
             let Some(key) = to_send.front() else { return Ok(()) };
             if last_accepted.elapsed() > limit {
@@ -178,9 +218,9 @@ impl Probes {
     }
 
     /// Must precede any sweep that could deliver the message.
-    fn expect(&mut self, key: Key, intent: Intent, value: i64, deliveries: &mut Deliveries) {
+    fn expect(&mut self, key: Key, role: Role, value: i64, deliveries: &mut Deliveries) {
         let sent = self.sent.entry(key).or_default();
-        if intent == Intent::EnqueueFiller {
+        if role == Role::Filler {
             deliveries.expect_filler(value);
             sent.fillers.push(value);
         } else {

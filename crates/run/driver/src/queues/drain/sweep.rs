@@ -40,6 +40,7 @@ pub struct Deliveries {
     /// How many messages have been delivered that are neither probes nor fillers.
     of_the_load: u64,
     serves: Serves,
+    is_fifo: bool,
     /// The queues that get one dequeue at a time.
     serial: Range<u64>,
     /// Where only the leader serves, the nodes whose last dequeue of a queue did not succeed.
@@ -54,6 +55,7 @@ pub struct Deliveries {
 impl Deliveries {
     pub fn new(plan: &Plan) -> Deliveries {
         let (counts, fillers, probes, answered_empty_early, unknown, unknown_before) = Default::default();
+        let is_fifo = plan.workload.model.properties().needs_audit;
         Deliveries {
             counts,
             fillers,
@@ -61,7 +63,8 @@ impl Deliveries {
             answered_empty_early,
             of_the_load: 0,
             serves: plan.serves(),
-            serial: if plan.workload.model.properties().needs_audit { plan.audit_keys() } else { 0..0 },
+            is_fifo,
+            serial: if is_fifo { plan.audit_keys() } else { 0..0 },
             followers: FxHashSet::default(),
             last_progress: Instant::now(),
             unknown,
@@ -169,13 +172,15 @@ impl<'a> Sweep<'a> {
             let least = if deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
             let unanswered = serving.len().max(least);
             let mut next_nodes: VecDeque<_> = serving.into_iter().cycle().take(unanswered).collect();
-            let at_once = if !deliveries.serial.contains(&key.0) {
+            // A follower that does not serve is asked only after an answer of "empty", since its unknown answer would
+            // excuse a loss.
+            let server =
+                lanes.server_of(key).filter(|_| deliveries.is_fifo && deliveries.serves == Serves::Leader);
+            let at_once = if server.is_none() && !deliveries.serial.contains(&key.0) {
                 unanswered
             } else {
                 // The first node delivers every message, so each node is the first for some queues.
-                // A follower that does not serve never is, since its unknown answer would excuse a loss.
-                let leader = lanes.leader_of(key).filter(|_| deliveries.serves == Serves::Leader);
-                let first = next_nodes.iter().position(|&node| Some(node) == leader);
+                let first = next_nodes.iter().position(|&node| Some(node) == server);
                 next_nodes.rotate_left(first.unwrap_or(key.0 as usize % unanswered));
                 1
             };
