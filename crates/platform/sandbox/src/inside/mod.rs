@@ -58,6 +58,7 @@ mod uptime;
 mod volatile_state;
 #[cfg(target_arch = "x86_64")]
 mod woken;
+mod workers;
 
 use std::process::ExitCode;
 

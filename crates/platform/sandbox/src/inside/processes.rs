@@ -229,10 +229,21 @@ struct Listener {
 }
 
 impl Listener {
-    /// As `/proc/PID/fd` shows it.
     fn file(&self) -> PathBuf {
-        format!("socket:[{}]", self.inode).into()
+        socket_file(self.inode)
     }
+}
+
+/// As `/proc/PID/fd` shows it.
+pub fn socket_file(inode: u64) -> PathBuf {
+    format!("socket:[{inode}]").into()
+}
+
+/// The [files](socket_file) of the established connections to the local `port`.
+pub fn connections_on(port: u16) -> HashSet<PathBuf> {
+    let sockets =
+        SocketTable::open().and_then(|mut table| table.list(States::Established)).unwrap_or_default();
+    sockets.iter().filter(|it| it.ports().0 == port).map(|it| socket_file(it.inode.into())).collect()
 }
 
 /// The TCP listeners, and the UDP sockets on the store's port. The tester's probes have UDP sockets on other ports.
@@ -303,7 +314,7 @@ impl Process {
         (!threads.is_empty()).then_some(Process { pid, name, threads })
     }
 
-    fn open_files(&self) -> impl Iterator<Item = std::io::Result<PathBuf>> {
+    pub fn open_files(&self) -> impl Iterator<Item = std::io::Result<PathBuf>> {
         // Read through a running thread, since a process whose first thread has exited shows no descriptors.
         let descriptors = fs::read_dir(format!("/proc/{}/task/{}/fd", self.pid, self.threads[0].id));
         let (all, error) = descriptors.map_or_else(|error| (None, Some(Err(error))), |all| (Some(all), None));

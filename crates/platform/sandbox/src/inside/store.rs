@@ -40,6 +40,7 @@ use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::unread_damage::UnreadDamage;
+use super::workers::Workers;
 use super::{deviations, image, launch, processes, tracer};
 use crate::channel::Observation;
 use crate::daemon::protocol::{Command, SlowedSyncs};
@@ -60,6 +61,7 @@ pub struct Store {
     output: Output,
     limiter: Limiter,
     supervised: SupervisedServer,
+    workers: Workers,
     run_state: RunState,
     /// What is left of a store whose first process has stopped at SIGTERM. The store runs until these have ended.
     orphans: Option<Orphans>,
@@ -117,6 +119,7 @@ impl Store {
             output: Output::new(node.limits.log_bytes.unwrap_or(u64::MAX))?,
             limiter: Limiter::new(node.id, node.limits)?,
             supervised: SupervisedServer::new(node.port)?,
+            workers: Workers::default(),
             run_state: RunState::Stopped,
             orphans: None,
             stop_request: None,
@@ -359,6 +362,9 @@ impl Store {
     /// takes to free, and SIGKILL does not change its status.
     pub fn stop_as_fault(&mut self) -> Result<()> {
         self.exceptions.begin_kill();
+        if let Err(error) = self.note_workers_exits() {
+            log::note(format_args!("cannot note a worker's exit: {error:#}"));
+        }
         let first_process = self.main_process().filter(|_| self.orphans.is_none());
         // Before a kill at the disk's request, init's second thread has looked at the server.
         let may_have_ended = |server| self.is_killed_by_disk() || has_begun_to_exit(server);
@@ -396,6 +402,7 @@ impl Store {
         self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
+        self.workers = Workers::default();
         deviations::forget_processes();
         self.exits.noted.settle();
         self.io_errors = IoErrors::default();
@@ -575,6 +582,7 @@ impl Store {
         }
         let status = orphans.status.clone();
         self.note_servers_exit()?;
+        self.note_workers_exits()?;
         self.stop()?;
         log::note(format_args!("the store stopped, with {status}"));
         Ok(())
@@ -587,6 +595,7 @@ impl Store {
             .then(|| self.limiter.next_check())
             .into_iter()
             .chain(server)
+            .chain(self.supervisor().and(self.supervised.listeners()).map(|_| self.workers.next_look()))
             .chain(self.supervisor().and(self.supervised.reaping_deadline()))
             .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
@@ -606,8 +615,12 @@ impl Store {
         self.watch_helpers();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_exit()?;
+        self.note_workers_exits()?;
         let was_known = self.supervised.is_known();
         self.supervised.search(supervisor, tracer)?;
+        if let Some((port, sockets)) = self.supervised.listeners() {
+            self.workers.look(self.supervised.pid().unwrap_or(supervisor), port, sockets)?;
+        }
         // Any number of short-lived servers may have come and gone unseen since the last one.
         if !was_known && self.supervised.is_known() && std::mem::replace(&mut self.has_had_server, true) {
             self.own_restarts += 1;
@@ -629,8 +642,23 @@ impl Store {
         (self.preparation.is_done() && !self.is_killed_by_disk()).then_some(pid)
     }
 
+    /// A server may replace its workers in good order. A crash signal is reported as that of any process.
+    fn note_workers_exits(&mut self) -> Result<()> {
+        for (worker, status) in self.workers.take_exits() {
+            let may_be_asked = status == ExitStatus::Unknown && self.stop_request.is_some();
+            if !(status.is_graceful() || status.is_crash_signal() || may_be_asked) {
+                self.note_exit_of_server(worker, status, Duration::ZERO)?;
+            }
+        }
+        Ok(())
+    }
+
     fn note_servers_exit(&mut self) -> Result<()> {
         let Some((server, status, age)) = self.supervised.take_exit()? else { return Ok(()) };
+        self.note_exit_of_server(server, status, age)
+    }
+
+    fn note_exit_of_server(&mut self, server: Pid, status: ExitStatus, age: Duration) -> Result<()> {
         if self.daemon.as_ref().is_some_and(|daemon| daemon.kill.explains_exit_of(server)) {
             return Ok(());
         }

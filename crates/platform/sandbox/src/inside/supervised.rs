@@ -104,6 +104,11 @@ impl SupervisedServer {
         if let Server::Supervised(pid, _) = self.server { Some(pid) } else { None }
     }
 
+    /// The port and the sockets that listen on it, once the server is known.
+    pub fn listeners(&self) -> Option<(u16, &[u64])> {
+        Some((self.port.filter(|_| self.is_known())?, &self.sockets))
+    }
+
     pub fn is_known(&self) -> bool {
         !matches!(self.server, Server::Unknown)
     }

@@ -34,6 +34,7 @@ mod throttle;
 mod traced;
 mod unread_damage;
 mod upgrades;
+mod workers;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
