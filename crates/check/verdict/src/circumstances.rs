@@ -122,6 +122,7 @@ mod tests {
         let copy = |ending| {
             let episode = Episode {
                 joins_batch: false,
+                was_starved: false,
                 turn: 0,
                 name: "kill".into(),
                 script: Default::default(),

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use history::{Interval, Skew, Time};
 use plan::Plan;
+use results::account::Account;
 use results::event_log::IncidentKind;
 use results::incidents::{Incident, Incidents};
 
 use crate::availability::Spans;
-use crate::{Analysis, Facts, Load};
+use crate::{Analysis, Facts, Load, Reason};
 
 /// How long a role's report of an incident may take to reach the controller, which ends no load this soon after one.
 pub const INCIDENT_REPORT_LAG: Duration = Duration::from_secs(2);
@@ -26,20 +27,29 @@ impl Facts {
         Incidents::of(&self.log)
     }
 
-    /// How much of the load lay in incidents.
-    pub fn uncounted(&self) -> Duration {
-        let Some(Load { start, end: Some(end) }) = self.load else { return Duration::ZERO };
-        self.incidents().within(Interval { from: start, until: end })
+    pub fn account(&self) -> Account {
+        Account::of(&self.log)
     }
 
-    /// The parts of the `intervals` that lie in no incident.
+    /// `None` unless the load has ended.
+    pub(crate) fn whole_load(&self) -> Option<Interval> {
+        let Load { start, end } = self.load?;
+        Some(Interval { from: start, until: end? })
+    }
+
+    /// How much of the load lay in incidents.
+    pub fn uncounted(&self) -> Duration {
+        self.whole_load().map(|load| self.incident_spans().length_within(load)).unwrap_or_default()
+    }
+
+    /// The parts of the `intervals` that lie in no incident and no suspension.
     pub(crate) fn counted(&self, intervals: impl IntoIterator<Item = Interval>) -> Vec<Interval> {
-        let calm = self.incident_spans().gaps_after(Duration::ZERO);
-        intervals.into_iter().flat_map(|interval| calm.within(interval)).collect()
+        let counted = self.account().counted();
+        intervals.into_iter().flat_map(|interval| counted.within(interval)).collect()
     }
 
     pub(crate) fn incident_spans(&self) -> Spans {
-        self.incidents().iter().map(Incident::during).collect()
+        self.account().lost().clone()
     }
 }
 
@@ -55,17 +65,37 @@ pub fn too_many_incidents(plan: &Plan, uncounted: Duration) -> Option<String> {
 
 /// Why the load did not make up for its incidents, if it did not.
 pub(crate) fn not_made_up(facts: &Facts, load: Interval) -> Option<String> {
-    let (lasted, uncounted) = (load.until.since(load.from), facts.uncounted());
-    let (counted, planned) = (lasted.saturating_sub(uncounted), facts.owed_load());
+    let account = facts.account();
+    let (lasted, uncounted) = (account.unsuspended().length_within(load), account.lost().length_within(load));
+    let (counted, planned) = (account.counted().length_within(load), facts.owed_load());
     // No load can be extended for an incident that begins as it ends.
     let is_unreported = |it: &&Incident| load.until.since(it.from) < INCIDENT_REPORT_LAG.min(planned / 4);
-    let unreported: Spans = facts.incidents().iter().filter(is_unreported).map(Incident::during).collect();
+    let unreported: Spans = account.incidents().iter().filter(is_unreported).map(Incident::during).collect();
     // A load that was cut short has a reason of its own.
     let is_short = lasted >= planned && counted + unreported.length_within(load) < planned;
     too_many_incidents(&facts.plan, uncounted).or_else(|| {
         is_short
             .then(|| format!("only {counted:.1?} of the planned {planned:.0?} of load lay outside incidents"))
     })
+}
+
+/// Makes one reason of the shortfalls among the `reasons`, if starvation has left no extension to make up for them.
+pub(crate) fn with_starvation(facts: &Facts, load: Interval, reasons: Vec<Reason>) -> Vec<Reason> {
+    let (account, limit) = (facts.account(), facts.plan.tester.max_extension);
+    let (lost, needed) = (account.lost().length_within(load), account.extension_needed(load));
+    if !(lost <= limit && limit < needed) {
+        return reasons;
+    }
+    let (shortfalls, others): (Vec<_>, Vec<_>) = reasons.into_iter().partition(Reason::is_shortfall);
+    let one = shortfalls.into_iter().map(|reason| reason.why).reduce(|list, next| list + "; " + &next);
+    let one = one.map(|why| {
+        Reason::shortfall(format!(
+            "something outside the run took its machines' CPU time for {:.1?} of the load, and tester.max_extension \
+             lets it make up for only {limit:.0?}: {why}",
+            account.starvation().anywhere().length_within(load)
+        ))
+    });
+    one.into_iter().chain(others).collect()
 }
 
 /// Whether a fault that was in force during `window` lay wholly in an incident. One that the tester had not yet noticed

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Counts, Interval, Restore, Restores, count, eventual};
+use history::{Counts, Interval, Restore, Restores, Time, count, eventual};
 use plan::{BACKUP, Fault, FaultKind, Plan, RESTORE, Step};
+use results::spans::Spans;
 
 use crate::{Facts, Reason};
 
@@ -45,7 +46,7 @@ pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
     let of_kinds = is_hidden.keys().map(|kind| {
         format!("every {kind} came between a backup and its restore, which hides any loss; lengthen the load, or end one over max_staleness before the backup")
     });
-    let load = facts.load.and_then(|load| Some(load.end?.since(load.start)));
+    let load = facts.whole_load().map(|load| facts.account().unsuspended().length_within(load));
     let of_load = load.filter(|load| excused(facts) > load.mul_f64(MAX_EXCUSED_SHARE)).map(|load| {
         let excused = excused(facts);
         format!("restores excuse the loss of {excused:.1?} of the {load:.1?} of writes; restore less often, or sooner after a backup")
@@ -125,5 +126,9 @@ pub(crate) fn note(facts: &Facts, counts: &Counts) -> Option<String> {
 
 fn excused(facts: &Facts) -> Duration {
     let (restores, lag) = (&facts.journal.restores.finished, facts.plan.backup_lag());
-    facts.load.map(|load| Restore::time_excused(restores, lag, load.start)).unwrap_or_default()
+    let Some(load) = facts.load else { return Duration::ZERO };
+    let excused: Spans = restores.iter().map(|restore| restore.excused(lag)).collect();
+    let (writing, since_start) =
+        (facts.account().unsuspended(), Interval { from: load.start, until: Time(i64::MAX) });
+    excused.within(since_start).map(|part| writing.length_within(part)).sum()
 }

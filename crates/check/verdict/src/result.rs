@@ -359,7 +359,7 @@ impl LoadReport {
         let steps: Vec<u64> =
             counted.iter().flat_map(|it| series.between(it.from, it.until)).map(Point::total).collect();
         LoadReport {
-            median_ops_per_s: median_rate(&steps, series.step(), idle_time(facts)),
+            median_ops_per_s: median_rate(&steps, series.step(), unlogged_idle_time(facts)),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
             seconds: end.since(start).as_secs_f64(),
@@ -375,7 +375,11 @@ impl LoadReport {
     }
 }
 
-fn idle_time(facts: &Facts) -> Duration {
+/// An older record does not say when its load was idle.
+fn unlogged_idle_time(facts: &Facts) -> Duration {
+    if !facts.account().suspensions().is_empty() {
+        return Duration::ZERO;
+    }
     facts.plan.workload.idle_time()
         + facts.journal.episodes.iter().map(|episode| episode.idle_time()).sum::<Duration>()
 }

@@ -133,7 +133,9 @@ impl LoadCheck {
             return Ok(of_any_segment());
         }
         let planned = humantime::parse_duration(&workload.duration).context("the plan's duration")?;
-        if load.and_then(|load| Some(load.end?.since(load.start))).is_none_or(|lasted| lasted < planned) {
+        let whole = || load.and_then(|load| Some(load.end?.since(load.start)));
+        let lasted = self.coverage.as_ref().map(|it| it.periods.length()).or_else(whole);
+        if lasted.is_none_or(|lasted| lasted < planned) {
             return Ok(Some(format!("the load did not last for the plan's {}", workload.duration)));
         }
         let mix =
@@ -169,7 +171,7 @@ impl Coverage {
     fn note(&mut self, Timed { op, is_final, orphan, is_late, .. }: &Timed) {
         // A lost driver's operation may have been sent at any time up to its end.
         let began = Interval { from: op.start, until: op.end().filter(|_| *orphan).unwrap_or(op.start) };
-        self.sent += u64::from(self.periods.is_in_the_load(op.start));
+        self.sent += u64::from(self.periods.may_be_in_the_load(op));
         self.note_skew(op);
         let reply = op.reply().filter(|_| !is_late);
         if reply.is_some() {

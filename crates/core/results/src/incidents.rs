@@ -1,8 +1,7 @@
 //! The intervals in which the tester could not test as planned.
 //!
 //! Such time earns no coverage, and the load is extended to make up for it. An incident excuses nothing that the store
-//! did: every operation in it is recorded and checked. The controller and the verdict both derive the incidents from the
-//! run's events by [`Incidents::of`], so they agree on how long the load must be.
+//! did: every operation in it is recorded and checked. The [account](crate::account) says how much time they took.
 
 use std::time::Duration;
 
@@ -68,17 +67,6 @@ impl Incidents {
         incidents.sort_by_key(|incident| incident.from.0);
         Incidents(incidents)
     }
-
-    /// How much of `interval` lies in some incident.
-    pub fn within(&self, interval: Interval) -> Duration {
-        let (mut total, mut counted_until) = (Duration::ZERO, interval.from.0);
-        for incident in &self.0 {
-            let until = incident.until.0.min(interval.until.0);
-            total += Time(until).since(Time(incident.from.0.max(counted_until)));
-            counted_until = counted_until.max(until);
-        }
-        total
-    }
 }
 
 impl std::ops::Deref for Incidents {
@@ -94,7 +82,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pieces_are_joined_and_shared_time_is_counted_once() {
+    fn pieces_of_one_kind_are_joined() {
         let interval = |from, until| Interval { from: Time(from), until: Time(until) };
         let event = |kind, from, until, what: &str| LoggedEvent {
             source: "driver-0".into(),
@@ -111,7 +99,6 @@ mod tests {
         let incidents = Incidents::of(&log);
         let listed = Vec::from_iter(incidents.iter().map(|it| (it.from.0, it.until.0, it.what.as_str())));
         assert_eq!(listed, [(10, 30, "a; c"), (12, 35, "b"), (50, 70, "a")]);
-        assert_eq!(incidents.within(interval(11, 60)), Duration::from_nanos(34));
         log.reverse();
         assert_eq!(Incidents::of(&log), incidents);
     }

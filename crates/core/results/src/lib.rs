@@ -3,6 +3,7 @@
 //! These types are defined here, and not beside the code that produces them, so that the verdict and the report
 //! can read a run's directory without being built from the agent, the sandbox or a store's client.
 
+pub mod account;
 mod deviation;
 pub mod event_log;
 pub mod events;
@@ -36,5 +37,5 @@ pub use node_files::{
 };
 pub use payload::{DamagedValue, Payloads, payload_digest};
 pub use problem::Problem;
-pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, Usage, Waits};
+pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, SuspectGroup, Usage, Waits};
 pub use store_failure::{StoreFailure, StoreFailureKind};

@@ -90,6 +90,17 @@ pub struct DriverProgress {
     /// Whether an at-least-once queue has just passed over a message, as this store seldom does.
     #[serde(default)]
     pub suspects_a_loss: bool,
+    /// The key groups that need settled reads. If the driver is lost, its successor makes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspects: Vec<SuspectGroup>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuspectGroup {
+    pub group: u64,
+    pub is_retired: bool,
+    /// What the model's workload must know to tell whether the group is still damaged.
+    pub evidence: serde_json::Value,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ impl Run {
             sleep(POLL_INTERVAL).await;
             let events = self.log.read(known).await.unwrap_or_default();
             known += events.len();
-            self.note_incidents(&events);
+            self.note_events(&events);
             self.note_hangs(&events).await;
             self.note_lost_replies(&events).await;
             times_left = if events.iter().any(is_watched) { TIMES_JUDGED } else { times_left };

@@ -13,6 +13,7 @@ use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use driver::{Drain, Drained, Search};
 use futures::future::try_join_all;
 use history::{Time, count};
+use results::event_log::SuspensionCause;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
@@ -33,13 +34,9 @@ impl Run {
             return Ok(());
         }
         let began = self.context.active_time().stopwatch();
-        let outcome = self.while_settled(self.find_losses()).await;
+        let outcome = self.while_settled(SuspensionCause::EarlyDrain, self.find_losses()).await;
         let lost = outcome.as_ref().cloned().unwrap_or_default();
-        self.update_state(|state| {
-            state.suspended_for += began.elapsed();
-            state.drained_at.clone_from(&lost);
-        })
-        .await?;
+        self.update_state(|state| state.drained_at.clone_from(&lost)).await?;
         info!(
             "the load was suspended for {:.1?}, and {} lost a message",
             began.elapsed(),
@@ -106,9 +103,8 @@ impl Run {
 
     /// A run that goes on after a violation makes both drains, so the first must bring the news much sooner.
     fn is_worth_draining(&self, now: Time) -> bool {
-        let plan = &self.run_spec.plan;
-        let left = self.state().load.map(|load| (load.start + plan.workload.duration).since(now));
-        self.run_spec.on_failure == OnFailure::Stop || left > Some(plan.tester.final_reads_timeout)
+        self.run_spec.on_failure == OnFailure::Stop
+            || self.load_left(now) > self.run_spec.plan.tester.final_reads_timeout
     }
 }
 

@@ -211,6 +211,7 @@ fn may_excuse(logged: &LoggedEvent) -> bool {
         | RunEvent::Health(_)
         | RunEvent::Control(_)
         | RunEvent::Latency(_)
+        | RunEvent::Load(_)
         | RunEvent::CheckBegins(_)
         | RunEvent::Check(_)
         | RunEvent::Incident(_) => false,

@@ -13,6 +13,8 @@ use driver::session::Part;
 use futures::future::try_join_all;
 use history::NodeId;
 use live_check::{FailedWrite, LostDriversWrites};
+use results::account::Account;
+use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
 use tokio::time::{Instant, sleep};
 
 use crate::placement::Slot;
@@ -93,10 +95,50 @@ impl Run {
         }
         // As during the load, an audit queue is not retried.
         let except = plan.audit_keys();
-        let awaited = verdict::abandoned_writes(&self.log.read(0).await?);
+        let log = self.log.read(0).await?;
+        let awaited = &verdict::abandoned_writes(&log) | &put_off_by_suspensions(&log);
         let question = LostDriversWrites { live, except, awaited, as_of: self.stamp().await? };
         let shares =
             Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
         Ok(FailedWrite::latest(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share)))
+    }
+}
+
+/// The writes whose waits a suspension has ended. Their drivers kept them for the end of the load, in memory alone.
+fn put_off_by_suspensions(log: &[LoggedEvent]) -> BTreeSet<(u64, Part)> {
+    let account = Account::of(log);
+    let while_suspended = log.iter().filter(|logged| !account.suspended().touching(logged.during).is_empty());
+    let released = while_suspended.filter_map(|logged| match &logged.event {
+        RunEvent::Service(ServiceEvent::Released { subject }) if subject.kind == Subject::WRITE => {
+            Some(subject)
+        }
+        _ => None,
+    });
+    released.filter_map(|subject| Some((subject.key?, subject.part))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use history::{Interval, Time};
+    use results::event_log::{LoadEvent, SuspensionCause};
+
+    use super::*;
+
+    #[test]
+    fn a_write_whose_wait_a_suspension_ended_is_still_awaited() {
+        let logged = |from, until, event| LoggedEvent {
+            source: "driver-0".into(),
+            during: Interval { from: Time(from), until: Time(until) },
+            event,
+        };
+        let released = |at, key| {
+            let subject =
+                Subject { kind: Subject::WRITE.into(), key: Some(key), part: 0, node: None, is_final: false };
+            logged(at, at, RunEvent::Service(ServiceEvent::Released { subject }))
+        };
+        let idle =
+            RunEvent::Load(LoadEvent::Resumed { cause: SuspensionCause::IdleStretch, is_complete: true });
+        let log = [released(5, 1), logged(10, 20, idle), released(11, 2)];
+        assert_eq!(put_off_by_suspensions(&log), [(2, 0)].into());
     }
 }

@@ -15,9 +15,11 @@
 
 mod abandoned;
 mod abilities;
+mod account;
 mod announcements;
 mod availability;
 mod checking;
+mod deadline;
 mod disk_needs;
 mod disk_room;
 mod drain;
@@ -29,7 +31,6 @@ mod false_starts;
 mod final_reads;
 mod first_start;
 mod idle;
-mod incidents;
 mod last_retries;
 mod machine_polls;
 mod machines;
@@ -56,7 +57,9 @@ mod startup;
 mod status;
 mod submission;
 mod supervisor;
+mod suspensions;
 mod unanswered;
+mod unsent_load;
 mod world;
 
 use anyhow::{Context, Result};

@@ -17,9 +17,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use verdict::Load;
 
+use crate::deadline::Extensions;
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::shares;
+use crate::unsent_load::UnsentLoad;
 use crate::{Mode, OnFailure};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,10 +33,6 @@ const PACING_INTERVAL: Duration = Duration::from_millis(200);
 const FAIL_FAST_GRACE: Duration = Duration::from_secs(60);
 /// With `--fail-fast`, how long the store may take to recover after a witness, so that the run ends within 5 s of it.
 const FAIL_FAST_HEAL_LIMIT: Duration = Duration::from_millis(2500);
-/// A load may be extended by a quarter to make up for the tester's shortfall, and a short one by this much.
-const MIN_EXTENSION_LIMIT: Duration = Duration::from_secs(5);
-/// The drivers may miss this much more before they hear that the load has ended.
-const SHORTFALL_MARGIN: Duration = Duration::from_millis(500);
 
 impl Run {
     pub(crate) async fn run_phases(&self) -> Result<()> {
@@ -89,8 +87,8 @@ impl Run {
         let plan = &self.run_spec.plan;
         let start = self.state().load.context("the load has no start")?.start;
         let (load, time) = (driver::Begin { since: start }, self.context.active_time());
-        let (mut driven, mut first_due) = (time.stopwatch(), None);
-        let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
+        let (mut driven, mut is_hopeless) = (time.stopwatch(), false);
+        let (mut extensions, mut unsent) = (Extensions::default(), UnsentLoad::default());
         let (mut paced, mut failed, mut last_burst) = (None, None, start);
         let mut undelivered = driver::Undelivered { oldest: None };
         let mut retired_queues = driver::RetiredQueues::default();
@@ -102,17 +100,17 @@ impl Run {
             if let Some((current, _)) = shares.as_ref().filter(|(_, at)| at.elapsed() > shares::INTERVAL) {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
-            let uncounted = self.uncounted();
-            let extension = self.idle_time() + uncounted.min(plan.tester.max_extension);
-            let end = start + plan.workload.duration + extension;
             let now = match self.now() {
-                Some(now) if now.0 < end.0 => now,
+                Some(now) if !self.load_left(now).is_zero() => now,
                 _ => self.stamp().await?,
             };
+            self.log_unsent_load(&mut unsent, now);
+            let (so_far, deadline) = (Interval { from: start, until: now }, self.deadline(start, now));
+            let end = extensions.end(&deadline, now, is_hopeless);
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
-            let nemesis =
-                self.roles.poll(RoleKind::Nemesis, &nemesis::Begin { start, end }, POLL_TIMEOUT).await;
+            let begin = nemesis::Begin { start, end, starved_until: deadline.starved_until };
+            let nemesis = self.roles.poll(RoleKind::Nemesis, &begin, POLL_TIMEOUT).await;
             ensure!(
                 driven.elapsed() < ROLE_FAILOVER_TIMEOUT,
                 "no driver has answered for {ROLE_FAILOVER_TIMEOUT:?}"
@@ -133,6 +131,7 @@ impl Run {
             }
             self.follow_idle_script(nemesis.idle_until, now).await?;
             self.reports().note_nemesis(&nemesis);
+            is_hopeless |= nemesis.invalid_reason.is_some() || nemesis.ignores_holds;
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,
@@ -149,23 +148,18 @@ impl Run {
             if nemesis.has_given_up || nemesis.ends_experiment || has_seen_enough {
                 return Ok(());
             }
-            let (is_settling, suspended_for) = (self.reports().is_settling, self.state().suspended_for);
-            let is_due = nemesis.done && !is_settling && now.0 >= (end + suspended_for).0;
-            let is_overdue = !is_settling && now.0 >= (end + longest_overrun + suspended_for).0;
-            let counted = now.since(start).saturating_sub(uncounted);
-            if is_due
-                && !self
-                    .has_load_to_make_up(
-                        now.since(start),
-                        counted.saturating_sub(*first_due.get_or_insert(counted)),
-                    )
-                    .await
-                && self.has_no_further_incident(uncounted).await
+            let is_settling = self.reports().is_settling;
+            if !is_settling
+                && nemesis.done
+                && now.0 >= end.0
+                && !self.has_load_to_make_up(so_far, &mut extensions).await
+                && self.is_final(&deadline, so_far).await
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
+            let is_overdue = now.0 >= extensions.latest_end(&deadline, plan).0;
             ensure!(
-                !is_overdue || !self.has_no_further_incident(uncounted).await,
+                !is_overdue || !self.is_final(&deadline, so_far).await,
                 "the nemesis never finished its schedule"
             );
             self.await_next_round().await;
@@ -179,26 +173,6 @@ impl Run {
         let (reports, grace) = (self.reports(), if has_faults { FAIL_FAST_GRACE } else { Duration::ZERO });
         reports.invalid_reason.is_some()
             || reports.lost_reply.as_ref().is_some_and(|(_, at)| at.elapsed() >= grace)
-    }
-
-    /// Whether the tester has left so much unsent that the run would be invalid, and may still extend the load for that.
-    async fn has_load_to_make_up(&self, lasted: Duration, extended: Duration) -> bool {
-        let workload = &self.run_spec.plan.workload;
-        let left = MIN_EXTENSION_LIMIT.max(workload.duration / 4).saturating_sub(extended);
-        let seems_so = || {
-            let delivered = |driver: &driver::Progress| driver.counts.offered - driver.counts.missed;
-            let delivered: u64 = self.reports().drivers.values().map(delivered).sum();
-            Duration::from_secs(delivered)
-                .checked_div(workload.rate)
-                .is_some_and(|delivered| is_worth_extending(delivered, lasted, left, workload.duration))
-        };
-        if !seems_so() {
-            return false;
-        }
-        // Counts that are a moment old overstate the shortfall.
-        let drivers = self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_TIMEOUT).await;
-        self.reports().note_drivers(drivers);
-        seems_so()
     }
 
     /// Polls quickly while the nemesis waits for the drivers' report, since that wait is most of the time between two
@@ -256,7 +230,8 @@ impl Run {
         report.is_partial = Slot::all(RoleKind::Driver, &self.run_spec.plan)
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         report.probed.take_if(|_| report.is_partial);
-        report.last_incident = self.incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
+        report.last_incident =
+            self.account().incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
         let failures = self.reports().announced;
         report.has_failure = failures.violated_keys + failures.store_failures > 0;
         let replies = self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
@@ -391,22 +366,6 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
     report
 }
 
-/// Whether to go on with a load that has `delivered` so much of the time that it `lasted`, and has an extension `left`.
-///
-/// More load can use up the seconds that are always allowed. So a load that is only just within its allowance is
-/// extended only if, at its rate so far, that would make it safe.
-fn is_worth_extending(delivered: Duration, lasted: Duration, left: Duration, planned: Duration) -> bool {
-    if delivered.is_zero() || lasted.is_zero() || left.is_zero() {
-        return false;
-    }
-    let exceeds = |lost, lasted| verdict::exceeds_allowance(lost, lasted, planned);
-    let lost = lasted.saturating_sub(delivered);
-    let lost_by_then = lost.mul_f64((lasted + left).div_duration_f64(lasted));
-    exceeds(lost, lasted)
-        || exceeds(lost + SHORTFALL_MARGIN, lasted)
-            && !exceeds(lost_by_then + SHORTFALL_MARGIN, lasted + left)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -425,18 +384,5 @@ mod tests {
         };
         assert_eq!(probed(&[Some((1, 8)), Some((3, 9))]), Some((3, 8)));
         assert_eq!([probed(&[Some((1, 8)), None]), probed(&[])], [None, None]);
-    }
-
-    #[test]
-    fn a_load_within_its_allowance_is_not_extended_until_it_is_over_it() {
-        let extends = |delivered_ms, seconds| {
-            let planned = Duration::from_secs(seconds);
-            is_worth_extending(Duration::from_millis(delivered_ms), planned, MIN_EXTENSION_LIMIT, planned)
-        };
-        // At this rate, 13 s would lose 7.6 s.
-        assert!(!extends(3300, 8));
-        assert!(extends(2900, 8));
-        assert!(extends(11_300, 16));
-        assert!(!extends(12_000, 16));
     }
 }

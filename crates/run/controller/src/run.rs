@@ -18,6 +18,7 @@ use tracing::{info, warn};
 use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
+use crate::account::KnownAccount;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
@@ -62,14 +63,6 @@ pub(crate) struct State {
     pub drained_without: Vec<NodeId>,
     /// As [`Facts::drained_at`].
     pub drained_at: BTreeMap<u64, Time>,
-    /// For how long settled reads and early drains have suspended the load.
-    pub suspended_for: Duration,
-    /// The length of the idle stretches that have begun.
-    pub idle_for: Duration,
-    /// The same for those that scripts have asked for, and when the last of those ends.
-    #[serde(default)]
-    pub scripts_idle_for: Duration,
-    pub scripts_idle_until: Option<Time>,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<Problem>,
     pub hosts: Hosts,
@@ -192,15 +185,9 @@ pub(crate) struct Run {
     reports: Mutex<Reports>,
     /// Notified each time that the roles have been polled for the status.
     pub polled: Notify,
-    pub known_incidents: Mutex<KnownIncidents>,
-}
-
-/// The incidents that this controller knows of.
-#[derive(Default)]
-pub(crate) struct KnownIncidents {
-    pub events: Vec<results::event_log::LoggedEvent>,
-    pub incidents: results::incidents::Incidents,
-    pub logged_pauses: usize,
+    pub known_account: Mutex<KnownAccount>,
+    /// Held by the one task that may suspend or resume the load.
+    pub suspending: tokio::sync::Mutex<()>,
 }
 
 /// The failures of one segment.
@@ -227,7 +214,8 @@ impl Run {
         Ok(Run {
             machines,
             roles: Roles { active_time: context.active_time().clone(), ..Roles::default() },
-            known_incidents: Mutex::default(),
+            known_account: Mutex::default(),
+            suspending: Default::default(),
             log: world.log(),
             run_dir: RunDir::at(&context.run_folder),
             state: watch::Sender::new(state),
@@ -379,9 +367,13 @@ pub(crate) struct Reports {
     /// Why the first reply that was lost rules out a pass, and when that became known.
     pub lost_reply: Option<(String, tokio::time::Instant)>,
     pub gap_since: Option<Stopwatch>,
+    /// Whether the nemesis is held for a suspension, which the load's end waits for.
     pub is_settling: bool,
-    /// Whether a script has the load idle, once the nemesis has been asked.
-    pub is_idle: Option<bool>,
+    /// Since when the drivers have been told to resume the load, while some have not answered.
+    pub resuming_since: Option<Stopwatch>,
+    /// As in [`nemesis::Progress`].
+    pub may_inject: bool,
+    pub ignores_holds: bool,
 }
 
 impl Reports {
@@ -400,6 +392,7 @@ impl Reports {
 
     pub fn note_nemesis(&mut self, nemesis: &nemesis::Progress) {
         self.faults_in_force.clone_from(&nemesis.in_force);
+        (self.may_inject, self.ignores_holds) = (nemesis.may_inject, nemesis.ignores_holds);
         if nemesis.failures.count > self.store_failures.count {
             self.store_failures.clone_from(&nemesis.failures);
         }

@@ -122,7 +122,7 @@ impl Run {
     /// The `status` of this segment, as that of the whole run.
     pub(crate) fn with_earlier_segments(&self, mut status: Status, earlier: &Status) -> Status {
         let segments = &self.run_spec.past.segments;
-        status.elapsed += segments.iter().map(|segment| segment.report.counted()).sum::<Duration>();
+        status.elapsed += segments.iter().map(|segment| segment.report.as_planned()).sum::<Duration>();
         status.counts += earlier.counts;
         status.acknowledged += earlier.acknowledged;
         status.violated_keys += earlier.violated_keys;

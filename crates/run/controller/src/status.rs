@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coordination::timeouts::{GAP_CERTAINTY, MAX_SILENCE};
 use coordination::{Key, RoleKind};
-use history::{Skew, Time};
+use history::{Interval, Skew, Time};
 use results::{Phase, Problem, Status};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -91,7 +91,10 @@ impl Run {
     }
 
     fn status(&self) -> Status {
-        let (incidents, uncounted) = (self.incidents(), self.uncounted());
+        let (account, load) = (self.account(), self.load_so_far());
+        let load = load.map(|load| Interval { from: load.start, until: load.end.unwrap_or(Time(i64::MAX)) });
+        let uncounted = load.map(|load| account.lost().length_within(load)).unwrap_or_default();
+        let incidents = account.incidents();
         let (state, reports, now) = (self.state(), self.reports(), self.now());
         let since = |then: i128, now: Time| {
             u64::try_from(now.latest(Skew(0)).0 - then).ok().map(Duration::from_nanos)

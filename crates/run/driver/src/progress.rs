@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use record::Answer;
 use recorder::Waits;
+use results::SuspectGroup;
 pub use results::{Counts, DriverProgress as Progress, ErrorCount};
 
 /// Error texts come from the store, so both their number and their length are limited.
@@ -24,6 +25,7 @@ struct Scores {
     errors: BTreeMap<String, u64>,
     waiting: Option<String>,
     suspects_a_loss: bool,
+    suspects: Vec<SuspectGroup>,
 }
 
 impl Scoreboard {
@@ -41,6 +43,10 @@ impl Scoreboard {
 
     pub fn set_suspects_a_loss(&self, suspects: bool) {
         self.0.lock().suspects_a_loss = suspects;
+    }
+
+    pub fn set_suspects(&self, suspects: Vec<SuspectGroup>) {
+        self.0.lock().suspects = suspects;
     }
 
     pub fn settled(&self, answer: &Answer, error_text: Option<String>) {
@@ -71,6 +77,7 @@ impl Scoreboard {
             errors,
             waiting: scores.waiting.clone(),
             suspects_a_loss: scores.suspects_a_loss,
+            suspects: scores.suspects.clone(),
             ..Default::default()
         }
     }

@@ -131,10 +131,13 @@ pub struct ReadFinally {
     pub silent: BTreeSet<NodeId>,
 }
 
-/// Reads the groups that look damaged until each looks sound, or has looked the same for the model's time to settle and has
-/// had its settled reads. The load and the faults must be suspended, and [`Disturbances`] reported.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReadSettled;
+/// Reads the groups that look damaged until each looks sound, or has had its time to settle and then its settled reads. The
+/// load and the faults must be suspended, and [`Disturbances`] reported.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ReadSettled {
+    /// The suspects of drivers that were lost.
+    pub inherited: Vec<results::SuspectGroup>,
+}
 
 /// What begins a store's time to settle again, if it changes. For a model that has such a time, send it over and over during
 /// [`ReadFinally`] and [`ReadSettled`], and ask the nemesis for each only after the last has been delivered.

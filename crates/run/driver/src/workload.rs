@@ -41,8 +41,12 @@ pub trait Workload: Send {
         Ok(Searched::No { why: "the model has no queues".into() })
     }
 
-    /// Decides the [suspects](crate::reads::watchlist) while the load is suspended, or until it has `resumed`.
-    async fn read_settled(&mut self, _resumed: CancellationToken) -> anyhow::Result<()> {
+    /// Decides its own and the `inherited` [suspects](crate::reads::watchlist) while the load is suspended, or until it has `resumed`.
+    async fn read_settled(
+        &mut self,
+        _inherited: Vec<results::SuspectGroup>,
+        _resumed: CancellationToken,
+    ) -> anyhow::Result<()> {
         Ok(())
     }
 

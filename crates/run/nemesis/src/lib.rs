@@ -24,6 +24,7 @@ mod retries;
 mod schedule;
 mod schedule_state;
 mod stalls;
+mod starved_attempts;
 mod suspension;
 mod wait_pace;
 mod windows;

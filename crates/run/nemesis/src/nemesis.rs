@@ -1,6 +1,7 @@
 //! The nemesis's own loop: take over from any predecessor, run the schedule, and heal everything.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -34,9 +35,11 @@ pub struct Nemesis {
     inherited: Mutex<Journal>,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
-    /// By how much incidents of the tester have put off the end in `load`.
+    /// By how much the controller has put off the end in `load`.
     extension: watch::Sender<Duration>,
     load_end: LoadEnd,
+    may_inject: AtomicBool,
+    ignores_holds: AtomicBool,
     /// The latest incident that the last batch has been compared with.
     examined_incident: Mutex<Option<history::Interval>>,
     finished: SetOnce<Evidence>,
@@ -64,6 +67,8 @@ impl Nemesis {
             load: SetOnce::new(),
             extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
+            may_inject: AtomicBool::new(true),
+            ignores_holds: AtomicBool::new(false),
             examined_incident: Mutex::default(),
             finished: SetOnce::new(),
             recovering: Default::default(),
@@ -79,6 +84,7 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
+        self.executor.starved_attempts.note_starvation(load.starved_until);
         let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
         if extension > *self.extension.borrow() {
             self.extension.send_replace(extension);
@@ -94,6 +100,8 @@ impl Nemesis {
         Progress {
             in_force: planned.into_iter().chain(outages).collect(),
             done: self.load_end.is_allowed(&self.executor, load.start),
+            may_inject: self.may_inject.load(Ordering::Relaxed),
+            ignores_holds: self.ignores_holds.load(Ordering::Relaxed),
             invalid_reason: self
                 .executor
                 .given_up
@@ -247,17 +255,18 @@ impl Nemesis {
             self.log_inherited_checks().await;
             let load = load().await;
             while let Some(load) = load {
-                let mut extended = self.extension.subscribe();
+                let extended = self.extension.subscribe();
                 tokio::select! {
                     biased;
                     followed = self.follow_schedule(*load, &mut past) => followed?,
                     never = self.executor.leaders.keep_surveying(), if !self.executor.plan.faults.planned_kinds().is_empty() => never,
                 }
-                if !self.guard_end_of_load(&mut extended, &mut past).await? {
+                if !self.guard_end_of_load(&extended, &mut past).await? {
                     break;
                 }
             }
             self.load_end.allow();
+            self.ignores_holds.store(true, Ordering::Relaxed);
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
@@ -347,7 +356,9 @@ impl Nemesis {
         }
         past.events.begin(&self.executor).await;
         loop {
+            self.may_inject.store(true, Ordering::Relaxed);
             self.inject_faults(load.start, &end, past).await?;
+            self.may_inject.store(false, Ordering::Relaxed);
             if self.executor.given_up.initialized() {
                 return Ok(());
             }
@@ -409,16 +420,21 @@ impl Nemesis {
     /// Returns false once the run is finishing or can no longer pass, and true if the load has been `extended`.
     async fn guard_end_of_load(
         &self,
-        extended: &mut watch::Receiver<Duration>,
+        extended: &watch::Receiver<Duration>,
         past: &mut ScheduleState<'_>,
     ) -> Result<bool> {
         while !past.stuck && self.executor.given_up.get().is_none() {
             let guard = self.unless_suspended(|| self.load_end.guard(&self.executor));
             let guard = self.executor.machine_monitor.unless_outage(guard);
+            // A suspension puts the end off as it goes, and must not be interrupted for that.
+            let resumed_with_more_time = async {
+                extended.clone().changed().await.ok();
+                self.executor.suspension.until(false).await
+            };
             let guarded = tokio::select! {
                 biased;
                 guarded = self.executor.finishing.run_until_cancelled(guard) => guarded,
-                _ = extended.changed() => None,
+                () = resumed_with_more_time => None,
             };
             self.load_end.put_off();
             match guarded {

@@ -41,8 +41,10 @@ pub enum Founding {
 pub struct Begin {
     /// When the load began.
     pub start: Time,
-    /// When the load is planned to end, which an incident of the tester puts off. Only a required turn may outlast it.
+    /// When the load is to end, by the run's [account](results::account). Only a required turn may outlast it.
     pub end: Time,
+    /// When a machine was last known to be starved. `None` too once `tester.max_extension` is spent.
+    pub starved_until: Option<Time>,
 }
 
 /// The drivers' latest requests, which the controller forwards. The reply lists what the drivers should now ask for.
@@ -167,6 +169,10 @@ pub struct Progress {
     /// Whether the schedule and the recovery window after its last fault are over, the store has served recently, and no key is failing.
     /// Recovery takes an unknown time, so the load must continue past its planned end until this is true.
     pub done: bool,
+    /// Whether the schedule may have another fault, even if the load's end has passed.
+    pub may_inject: bool,
+    /// Whether no [`Hold`] will take effect any more, as when the store has not recovered by the load's end.
+    pub ignores_holds: bool,
     /// Why the run is invalid: what made the nemesis give up, or else the first reason.
     pub invalid_reason: Option<String>,
     /// Whether the nemesis has stopped waiting for the store to recover. More load would show nothing.

@@ -49,11 +49,17 @@ struct Turns {
     /// The turns whose last episodes did not count. The next episodes take these, the earliest first.
     void: BTreeSet<usize>,
     /// How many times each turn has misfired, until it counts.
-    retries: BTreeMap<usize, u32>,
+    retries: BTreeMap<usize, Misfires>,
     /// What those turns ran. A successor does not know, and asks the scheduler.
     retried: BTreeMap<usize, Turn>,
     /// For each of the plan's own scripts that has yet to count, its attempts so far.
     attempts: BTreeMap<usize, Vec<Episode>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Misfires {
+    calm: u32,
+    starved: u32,
 }
 
 impl Turns {
@@ -140,13 +146,22 @@ impl<'a> ScheduleState<'a> {
         !self.turns.retries.is_empty()
     }
 
-    pub fn retries_of(&self, episode: &Episode) -> u32 {
-        self.turns.retries.get(&episode.turn).copied().unwrap_or_default()
+    pub fn is_retry(&self, episode: &Episode) -> bool {
+        self.turns.retries.contains_key(&episode.turn)
+    }
+
+    pub fn has_retry_left(&self, episode: &Episode) -> bool {
+        self.turns.retries.get(&episode.turn).is_none_or(|misfires| misfires.calm < MAX_RETRIES)
+    }
+
+    /// How often the turn of this `episode` has been repeated for starvation.
+    pub fn starved_attempts(&self, episode: &Episode) -> u32 {
+        self.turns.retries.get(&episode.turn).map_or(0, |misfires| misfires.starved)
     }
 
     /// Whether `turn` is to be run again, after this `episode` of it.
     pub fn plan_retry(&mut self, episode: &Episode, turn: Turn) -> bool {
-        let is_retried = episode.needs_retry() && self.retries_of(episode) < MAX_RETRIES;
+        let is_retried = episode.was_starved || episode.needs_retry() && self.has_retry_left(episode);
         self.turns.retried.extend(is_retried.then_some((episode.turn, turn)));
         is_retried
     }
@@ -202,7 +217,8 @@ impl<'a> ScheduleState<'a> {
             }
         }
         if matches!(episode.ending, Some(Ending::Retried(_))) {
-            *self.turns.retries.entry(episode.turn).or_default() += 1;
+            let Misfires { calm, starved } = self.turns.retries.entry(episode.turn).or_default();
+            *if episode.was_starved { starved } else { calm } += 1;
         }
     }
 

@@ -51,6 +51,7 @@ fn carried_out(plan: &Plan, number: usize, turn: &Turn, election: Duration) -> E
         found: None,
     };
     Episode {
+        was_starved: false,
         joins_batch: false,
         turn: number,
         name: turn.script.name.clone(),

@@ -7,13 +7,12 @@ use history::{Interval, NodeId, Time};
 use plan::{Fault, FaultKind, NodeGroup};
 use results::journal::{Injection, Journal};
 
-use super::load;
 use crate::availability::Spans;
 use crate::{Analysis, Facts, incidents};
 
 /// When each fault was in force. These are the [`intervals`](crate::Questions::intervals).
 pub(crate) fn fault_windows(facts: &Facts) -> impl Iterator<Item = (&Injection, Interval)> {
-    let injections = facts.journal.injections().filter(|_| load(facts).is_some());
+    let injections = facts.journal.injections().filter(|_| facts.whole_load().is_some());
     injections.filter_map(|injection| Some((injection, injection.window?)))
 }
 

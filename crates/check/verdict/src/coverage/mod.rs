@@ -9,17 +9,15 @@ mod load;
 mod operations;
 pub(crate) mod wide_skew;
 
-use history::Interval;
-
 pub(crate) use self::faults::{counted_journal, fault_windows, trusted_probes, unfaulted_groups};
 pub use self::load::exceeds_allowance;
 pub(crate) use self::load::load_cut_short;
 pub(crate) use self::operations::{refused_swaps, rereads};
 use crate::rules::shortened;
-use crate::{Analysis, CoverageQuestions, Facts, Load, Reason};
+use crate::{Analysis, CoverageQuestions, Facts, Reason};
 
 pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
-    let Some(load) = load(facts) else { return CoverageQuestions::default() };
+    let Some(load) = facts.whole_load() else { return CoverageQuestions::default() };
     CoverageQuestions {
         fault_free: facts.fault_free(load),
         stops: faults::stops(facts).map(|(node, window, _)| (node, window)).collect(),
@@ -37,17 +35,12 @@ pub(crate) fn reasons(facts: &Facts, analysis: &Analysis) -> Vec<Reason> {
         journal.invalid_reasons(&facts.plan)
     };
     reasons.extend(shortened(of_journal.into_iter().map(Reason::from)));
-    let Some(load) = load(facts) else { return reasons };
+    let Some(load) = facts.whole_load() else { return reasons };
     reasons.extend(crate::incidents::not_made_up(facts, load).map(Reason::shortfall));
     reasons.extend(shortened(faults::without_requests(facts, analysis).map(Reason::shortfall)));
     reasons.extend(wide_skew::shortfalls(facts).into_iter().map(Reason::shortfall));
     reasons.extend(faults::answers_from_stopped_nodes(facts, analysis).map(Reason::suspicion));
     reasons.extend(load::shortfalls(facts, analysis, load));
     reasons.extend(operations::reasons(facts, analysis, load));
-    reasons
-}
-
-fn load(facts: &Facts) -> Option<Interval> {
-    let Load { start, end } = facts.load?;
-    Some(Interval { from: start, until: end? })
+    crate::incidents::with_starvation(facts, load, reasons)
 }

@@ -66,6 +66,7 @@ impl EarlierSegment {
                 start: time,
                 harm,
                 counted_ns: 0,
+                suspended_ns: 0,
                 shortfall: None,
                 latencies: Default::default(),
             },

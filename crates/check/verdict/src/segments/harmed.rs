@@ -57,12 +57,10 @@ impl Facts {
 
     /// How much load this segment owes. A harmed one owes what it had time for, and the run's last owes the rest.
     pub(crate) fn owed_load(&self) -> Duration {
-        match (&self.harm, self.load) {
+        match (&self.harm, self.whole_load()) {
             (None, _) => self.plan.workload.duration,
-            (Some(_), Some(Load { start, end: Some(end) })) => {
-                end.since(start).saturating_sub(self.uncounted())
-            }
-            (Some(_), _) => Duration::ZERO,
+            (Some(_), Some(load)) => self.account().counted().length_within(load),
+            (Some(_), None) => Duration::ZERO,
         }
     }
 }
@@ -72,13 +70,11 @@ impl SegmentReport {
     pub(crate) fn of(facts: &Facts, reasons: &[Reason], latencies: Latencies) -> Option<SegmentReport> {
         let (harm, Load { start, end }) = (facts.harm.clone()?, facts.load?);
         let shortfall = reasons.iter().find(|reason| reason.is_shortfall()).map(|reason| reason.why.clone());
-        let counted = end
-            .filter(|_| shortfall.is_none())
-            .unwrap_or(start)
-            .since(start)
-            .saturating_sub(facts.uncounted());
+        let counted = if shortfall.is_none() { facts.owed_load() } else { Duration::ZERO };
+        let suspended = facts.account().only_suspended(Interval { from: start, until: end.unwrap_or(start) });
+        let [counted_ns, suspended_ns] = [counted, suspended].map(|time| time.as_nanos() as u64);
         let latencies = if shortfall.is_none() { latencies } else { Latencies::default() };
-        Some(SegmentReport { start, harm, counted_ns: counted.as_nanos() as u64, shortfall, latencies })
+        Some(SegmentReport { start, harm, counted_ns, suspended_ns, shortfall, latencies })
     }
 }
 

@@ -22,7 +22,7 @@ pub fn join(mut last: RunResult, facts: &Facts, mut earlier: Vec<Option<RunResul
         reasons.iter_mut().for_each(|reason| reason.why = format!("in segment {number}, {}", reason.why));
         let report = result.as_ref().map_or(&known.report, |result| &result.segments[0]).clone();
         let ahead =
-            last.load.start.or(facts.checked).map_or(report.counted(), |next| next.since(report.start));
+            last.load.start.or(facts.checked).map_or(report.as_planned(), |next| next.since(report.start));
         add_replacement(&mut last, &report, ahead);
         match result {
             Some(result) => add_figures(&mut last, result, number),
@@ -75,7 +75,7 @@ fn add_replacement(all: &mut RunResult, earlier: &SegmentReport, ahead: Duration
         .insert(0, Incident { from, until: *start + ahead, kind: IncidentKind::ClusterReplaced, what });
     all.load.start = Some(*start);
     all.load.seconds += ahead.as_secs_f64();
-    all.load.uncounted_s += ahead.saturating_sub(earlier.counted()).as_secs_f64();
+    all.load.uncounted_s += ahead.saturating_sub(earlier.as_planned()).as_secs_f64();
     all.timing.first_violation_s.iter_mut().for_each(|after| *after += ahead.as_secs_f64());
 }
 
@@ -132,7 +132,7 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
         same.untimed_operations += host.untimed_operations;
     }
 
-    let counted: Duration = earlier.segments.iter().map(SegmentReport::counted).sum();
+    let counted: Duration = earlier.segments.iter().map(SegmentReport::as_planned).sum();
     let (load, more) = (&mut all.load, earlier.load);
     if counted.as_secs_f64() > (load.seconds - load.uncounted_s) / 2.0 {
         (load.median_ops_per_s, load.median_latency_s, load.p99_latency_s) =

@@ -35,6 +35,9 @@ pub struct SegmentReport {
     pub harm: Harm,
     /// How much of its load counts towards the plan's duration.
     pub counted_ns: u64,
+    /// For how long its load was suspended, which neither counts nor comes out of `tester.max_extension`.
+    #[serde(default)]
+    pub suspended_ns: u64,
     /// How it fell short of the plan before the incident. If it did, none of its load counts.
     pub shortfall: Option<String>,
     /// Its operations that count towards the sample which a limit on latency needs.
@@ -59,6 +62,11 @@ pub struct EarlierSegment {
 impl SegmentReport {
     pub fn counted(&self) -> Duration {
         Duration::from_nanos(self.counted_ns)
+    }
+
+    /// The part of its time that was not lost.
+    pub fn as_planned(&self) -> Duration {
+        self.counted() + Duration::from_nanos(self.suspended_ns)
     }
 }
 
@@ -94,8 +102,8 @@ pub fn next_plan(plan: &Plan, earlier: &[EarlierSegment], time: Time) -> Plan {
     plan
 }
 
-/// How much of the time from the start of these `segments` `until` then does not count.
+/// How much of the time from the start of these `segments` `until` then was lost.
 pub fn time_lost<'a>(segments: impl Iterator<Item = &'a SegmentReport> + Clone, until: Time) -> Duration {
     let start = segments.clone().next().map_or(until, |first| first.start);
-    until.since(start).saturating_sub(segments.map(SegmentReport::counted).sum())
+    until.since(start).saturating_sub(segments.map(SegmentReport::as_planned).sum())
 }

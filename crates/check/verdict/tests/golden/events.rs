@@ -21,7 +21,7 @@ use serde_json::json;
 use crate::{fields, overlay};
 
 const DELETE: Class = Class::Operation(3);
-const CATEGORIES: [&str; 4] = ["process", "service", "health", "reply"];
+const CATEGORIES: [&str; 5] = ["process", "service", "health", "reply", "load"];
 
 pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
     let service = match name {

@@ -46,7 +46,7 @@ macro_rules! scripts {
 scripts! {
     checks: [commands, restores],
     attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
-    incidents: [harm, uncounted_time],
+    incidents: [harm, suspensions, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
         hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay,
@@ -90,6 +90,28 @@ fn a_fresh_cluster_makes_up_for_shortfalls_and_for_nothing_else() {
     assert_eq!(harmed(&loss), (lasting + 1, 0));
     assert_eq!(harmed("2..16 unsent"), (0, 0));
     assert_eq!(harmed("plan store.checks.audit.run = ['true']; 0.1..0.2 check audit 0"), (0, 20));
+}
+
+#[test]
+fn the_suspensions_of_a_harmed_segment_neither_count_nor_are_lost() {
+    for (idle, counted) in [("10..14", 36), ("10..30", 20)] {
+        let script = format!(
+            "0..50 load; facts harm = {{ since = '@40', lost = [], what = 'a kill' }}; {idle} unsent; \
+             {idle} resumed cause = 'idle-stretch', is_complete = true"
+        );
+        let segments = Run::of(script.split("; ")).result().segments;
+        let lost = verdict::segments::time_lost(segments.iter(), Time(50_000_000_000));
+        assert_eq!((segments[0].counted().as_secs(), lost.as_secs()), (counted, 10), "{idle}");
+    }
+}
+
+#[test]
+fn an_idle_stretch_does_not_pay_for_load_that_the_drivers_missed() {
+    let script = "0..60 load; 10..40 unsent; 10..40 resumed cause = 'idle-stretch', is_complete = true";
+    let (mut run, mut progress) = (Run::of(script.split("; ")), results::DriverProgress::default());
+    progress.counts.missed = 7 * 300;
+    run.facts.drivers.extend(["driver-0", "driver-1"].map(|name| (name.into(), progress.clone())));
+    assert!(run.result().run_verdict.reasons()[0].why.contains("47% of the offered load unsent"));
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use history::{Interval, Op, Time};
 use plan::{Plan, Serves};
-use results::event_log::{HealthEvent, IncidentKind, LoggedEvent, ProcessEvent, RunEvent, ServiceEvent};
-use results::incidents::Incidents;
+use results::account::Account;
+use results::event_log::{IncidentKind, LoggedEvent, ProcessEvent, RunEvent, ServiceEvent};
 use results::journal::{Ending, Journal, Nodes};
 use results::obligations::{Obligation, ShardWrites, after_each_heal};
 
@@ -20,10 +20,9 @@ pub struct Periods {
     pub windows: Vec<Window>,
     faults: Spans,
     fault_free: Spans,
-    /// Incidents, and the store's recovery from each exit or other unplanned event.
+    /// Incidents, suspensions, and the store's recovery from each exit or other unplanned event.
     doubtful: Spans,
-    /// When the load was paused because the store was overdue.
-    probing: Spans,
+    account: Account,
     /// Empty unless some incident is one of a wide skew.
     excuses_for_skew: Spans,
     /// By how much an operation with a wide skew may miss an incident, since the verdict compares whole steps of its chart.
@@ -59,7 +58,8 @@ impl Periods {
             journal.incidents.iter().map(|incident| Interval { from: incident.at, until: incident.at });
         let recoveries =
             exits.chain(unplanned).map(|it| Interval { until: it.until + plan.store.ready.heal, ..it });
-        let incidents = Incidents::of(log);
+        let account = Account::of(log);
+        let (incidents, suspended) = (account.incidents(), account.suspended().within(load));
         let in_incidents = || incidents.iter().map(|incident| incident.during());
         let has_wide_skew = incidents.iter().any(|incident| incident.kind == IncidentKind::WideSkew);
         Periods {
@@ -67,17 +67,25 @@ impl Periods {
             windows: windows(plan, load, journal, log),
             faults: Spans::of(journal.injections().filter_map(|injection| injection.window)),
             fault_free: Spans::of(journal.fault_free(load).into_iter()),
-            doubtful: Spans::of(recoveries.map(|it| widened(it, SLACK)).chain(in_incidents())),
-            probing: Spans::of(during(|event| {
-                matches!(event, RunEvent::Health(HealthEvent::Probing { .. }))
-            })),
+            doubtful: Spans::of(
+                recoveries.map(|it| widened(it, SLACK)).chain(in_incidents()).chain(suspended),
+            ),
             excuses_for_skew: Spans::of(in_incidents().filter(|_| has_wide_skew)),
             skew_slack: 2 * plan.workload.timeout + plan.workload.duration / 1000 + SLACK,
+            account,
         }
     }
 
-    pub fn is_in_the_load(&self, time: Time) -> bool {
-        (self.load.from.0..=self.load.until.0).contains(&time.0)
+    pub fn may_be_in_the_load(&self, op: &Op) -> bool {
+        let near = around(op, SLACK);
+        let is_within = |it: &Interval| it.from.0 <= near.from.0 && near.until.0 <= it.until.0;
+        (self.load.from.0..=self.load.until.0).contains(&op.start.0)
+            && !self.account.suspended().touching(near).iter().any(is_within)
+    }
+
+    /// How long the load lasted, without its suspensions.
+    pub fn length(&self) -> Duration {
+        self.account.unsuspended().length_within(self.load)
     }
 
     pub fn has_faults(&self) -> bool {
@@ -117,9 +125,10 @@ impl Periods {
     /// For how long the plan's rate was offered: in all, and at least in time that counts.
     pub fn offered(&self) -> (Duration, Duration) {
         let counted = |it: &Interval| {
-            it.until.since(it.from).saturating_sub(self.probing.within(*it) + self.doubtful.within(*it))
+            let probing = self.account.probing().length_within(*it);
+            it.until.since(it.from).saturating_sub(probing + self.doubtful.within(*it))
         };
-        let in_all = self.load.until.since(self.load.from).saturating_sub(self.probing.within(self.load));
+        let in_all = self.account.offered().length_within(self.load);
         (in_all, self.fault_free.0.iter().map(counted).sum())
     }
 }

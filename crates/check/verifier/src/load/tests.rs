@@ -1,5 +1,5 @@
 use history::{Call, NodeId, OpId, Outcome, Reply};
-use results::event_log::{IncidentKind, RunEvent, ServiceEvent};
+use results::event_log::{IncidentKind, LoadEvent, RunEvent, ServiceEvent, SuspensionCause};
 use serde_json::json;
 
 use super::*;
@@ -94,4 +94,13 @@ fn a_wide_skew_needs_an_incident_at_that_time() {
     let incident = |ms| [(ms, RunEvent::incident(IncidentKind::WideSkew, ""))];
     assert_eq!(lack(&incident(14_500), widen), None);
     assert!(lack(&incident(2000), widen).unwrap().contains("tester.skew_limit"));
+}
+
+#[test]
+fn the_requests_of_a_suspension_are_no_load() {
+    let resumed = LoadEvent::Resumed { cause: SuspensionCause::EarlyDrain, is_complete: true };
+    let drain = Vec::from_iter((8..18).map(|second| (second * 1000, RunEvent::Load(resumed))));
+    let mostly_drained = |ms, _: &mut Op| (9000..17_000).contains(&ms) || ms % 100 == 0;
+    assert_eq!(lack(&[], mostly_drained), None);
+    assert!(lack(&drain, mostly_drained).unwrap().contains("workload.min_rate"));
 }

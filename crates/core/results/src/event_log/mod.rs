@@ -10,6 +10,7 @@ mod control;
 mod health;
 mod incident;
 mod latency;
+mod load;
 mod memory;
 mod process;
 mod reply;
@@ -26,6 +27,7 @@ pub use self::control::ControlEvent;
 pub use self::health::{Controls, HealthEvent, Tally};
 pub use self::incident::{IncidentEvent, IncidentKind};
 pub use self::latency::{LatencyEvent, ProbeOutcome, Probes};
+pub use self::load::{LoadEvent, SuspensionCause};
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
 pub use self::reply::{Arrival, ReplyEvent, with_redeliveries};
@@ -65,6 +67,7 @@ pub enum RunEvent {
     Incident(IncidentEvent),
     Control(ControlEvent),
     Latency(LatencyEvent),
+    Load(LoadEvent),
 }
 
 impl RunEvent {

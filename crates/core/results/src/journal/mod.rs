@@ -77,6 +77,9 @@ pub struct Episode {
     /// For the last episode of a batch, the other events since the previous batch. A long run keeps only a sample of these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trace: Option<Trace>,
+    /// Whether it is retried because it misfired in starved time, which uses none of its turn's retries.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_starved: bool,
     /// `None` while the episode runs.
     pub ending: Option<Ending>,
 }
@@ -247,6 +250,12 @@ impl Episode {
         matches!(self.ending, Some(Ending::Recovered(_)))
             && self.faults.iter().any(|fault| misfired(fault) || fault.has_unconfirmed_heal())
             && !unhealed.any(|fault| matches!(fault.fault, Fault::Action { .. }))
+    }
+
+    /// Whether the store recovered, but had not reached one of the faults, or not had an event that was waited for.
+    pub fn was_unreached(&self) -> bool {
+        matches!(self.ending, Some(Ending::Recovered(_)))
+            && (self.faults.iter().any(Injection::is_unused) || self.waits.iter().any(|wait| !wait.occurred))
     }
 
     /// From the start of its last heal until the store was ready again, if it was.

@@ -45,6 +45,11 @@ pub struct Attempt {
     pub window: Option<Interval>,
 }
 
+impl Attempt {
+    /// Ends the `why` of an attempt that used no retry.
+    pub const STARVED: &str = "a machine was short of CPU time, so this used no retry";
+}
+
 /// An interval in which nothing was wrong with the store, so that reads and writes should have succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecoveryWindow {
@@ -327,7 +332,12 @@ impl Episode {
             Some(Ending::Retried(_)) => {
                 let deviations = self.faults.iter().filter_map(|fault| self.describe_deviation(fault));
                 let reasons = self.invalid_reasons().into_iter().map(|reason| reason.why);
-                Some(Vec::from_iter(reasons.chain(deviations)).join("; "))
+                let mut reasons = Vec::from_iter(reasons.chain(deviations));
+                if reasons.is_empty() {
+                    reasons.push("the store did not reach one of its faults or events".into());
+                }
+                reasons.extend(self.was_starved.then(|| Attempt::STARVED.into()));
+                Some(reasons.join("; "))
             }
             Some(Ending::Abandoned(_)) => Some(format!("the nemesis was lost during {}", list(self))),
             Some(Ending::Spoiled(_)) => Some(format!("a machine was out during {}", list(self))),

@@ -67,6 +67,7 @@ pub enum Scenario {
     CrashBeforeReplacement,
     Overlap(super::recoveries::Overlap),
     Copies(super::copies::Case),
+    LoadTime(super::load_time::Case),
     /// A load of so many seconds, with a [night's incidents](super::nights).
     Night {
         seconds: u64,
@@ -99,6 +100,7 @@ impl Scenario {
             Scenario::Outage | Scenario::Upgrade => 90,
             Scenario::Night { seconds, .. } => seconds,
             Scenario::Flawed(_) => 40,
+            Scenario::LoadTime(_) => super::load_time::LOAD_SECONDS,
             _ => 15,
         }
     }
@@ -135,6 +137,7 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::LoadTime(case) => self.disturb_load_time(case).await,
             Scenario::Copies(case) => self.test_copies(case).await,
             Scenario::Overlap(overlap) => self.inflict_overlap(overlap).await,
             Scenario::Night { seconds, has_bug } => {

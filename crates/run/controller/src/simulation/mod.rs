@@ -10,6 +10,7 @@
 mod copies;
 mod failures;
 mod fleet;
+mod load_time;
 mod network;
 mod nights;
 mod nodes;
@@ -71,12 +72,23 @@ struct Outcome {
     /// Every placement after the first.
     placements: Vec<Placement>,
     lasted: Duration,
+    load: LoadFigures,
     launches: usize,
     /// How many times a controller or a nemesis took over from another.
     takeovers: usize,
     messages: u64,
     digest: u64,
     log: Vec<String>,
+}
+
+/// Of the last segment.
+#[derive(Debug, Default, PartialEq)]
+struct LoadFigures {
+    requests: usize,
+    /// For how long the load went on after the last episode had begun.
+    after_last_fault: Duration,
+    settled_reads: u32,
+    inherited_suspects: usize,
 }
 
 fn seeds() -> Range<u64> {
@@ -91,10 +103,15 @@ fn draw_plan(rng: &mut ChaCha8Rng, scenario: Scenario) -> Plan {
         (scenario.load_seconds(), if scenario.is_long() { "5s..25s" } else { "200ms..1s" });
     let kinds: Vec<_> = KINDS.choose_multiple(rng, 3).collect();
     let (seed, scheduler) = (rng.random::<u32>(), ["rounds", "search"].choose(rng).unwrap());
-    let model = if scenario == Scenario::InterruptedSettling { "eventual" } else { "register" };
+    let (model, (more_workload, tester)) = match scenario {
+        Scenario::InterruptedSettling => ("eventual", Default::default()),
+        Scenario::LoadTime(case) => ("eventual", case.plan_fields()),
+        _ => ("register", Default::default()),
+    };
     let text = format!(
         r#"seed = {seed}
-        workload = {{ model = "{model}", duration = "{load_seconds}s", rate = 100 }}
+        workload = {{ model = "{model}", duration = "{load_seconds}s", rate = 100{more_workload} }}
+        tester = {{ {tester} }}
         store = {{ nodes = {NODES}, port = 1, command = ["db"], adapter.kind = "refstore", ready.heal = "20s" }}
         faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "{quiet}" }}"#
     );
@@ -165,6 +182,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
         }
     }
     let (mut verdict, mut reasons, mut violations, mut segments) = (None, Vec::new(), 0, 0);
+    let mut load = LoadFigures::default();
     if let Some(machine) = fleet.oracle.result_machine() {
         let run_dir = RunDir::at(fleet.run_folder(machine));
         let files = run_dir.facts().and_then(|facts| Ok((facts, run_dir.result()?)));
@@ -173,6 +191,10 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             .oracle
             .check_result(&facts, &result, &record.lock(), fleet.plan.workload.duration)
             .map_or(Ok(()), Err)?;
+        let Record { ref requests, settled_reads, inherited_suspects, .. } = *record.lock();
+        let last_fault = facts.load.and_then(|load| load.end).zip(facts.journal.episodes.last());
+        let after_last_fault = last_fault.map(|(end, last)| end.since(last.began)).unwrap_or_default();
+        load = LoadFigures { requests: requests.len(), after_last_fault, settled_reads, inherited_suspects };
         verdict = Some(result.run_verdict.verdict());
         violations = result.run_verdict.violations().len();
         segments = result.segments.len();
@@ -189,6 +211,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
         segments,
         placements,
         lasted,
+        load,
         launches,
         takeovers,
         messages,
@@ -211,8 +234,10 @@ fn simulate(
         let outcome = run(network.clone(), plan, scenario).await.and_then(|outcome| match expect(&outcome) {
             true => Ok(outcome),
             false => {
-                let Outcome { verdict, lasted, launches, reasons, .. } = outcome;
-                Err(format!("outcome: {verdict:?} after {lasted:?} and {launches} launches: {reasons:?}"))
+                let Outcome { verdict, lasted, launches, reasons, load, .. } = outcome;
+                Err(format!(
+                    "outcome: {verdict:?} after {lasted:?} and {launches} launches, {load:?}: {reasons:?}"
+                ))
             }
         });
         // The services refer to the fleet, which would otherwise never be dropped, and would leave its folder behind.

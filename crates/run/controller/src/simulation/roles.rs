@@ -25,8 +25,8 @@ use parking_lot::Mutex;
 use plan::Topology;
 use rand::Rng;
 use record::{Gap, Manifest};
-use results::DriverProgress;
 use results::event_log::{EventLog, HealthEvent, LoggedEvent, MemoryLog, RunEvent, ServiceEvent, Subject};
+use results::{DriverProgress, SuspectGroup};
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -58,6 +58,12 @@ pub struct Record {
     /// Whether the drivers suspect a group, and how often one has begun its settled reads.
     pub has_suspect: bool,
     pub settled_reads: u32,
+    /// How many suspects of a lost driver another has been given.
+    pub inherited_suspects: usize,
+    /// What a driver was last told.
+    pub is_suspended: bool,
+    /// Whether the store is so slow that only one of so many requests is sent.
+    pub sends_one_in: Option<u64>,
     /// How often a driver has replaced its clients.
     pub reconnects: u32,
     pub has_gap: bool,
@@ -384,6 +390,7 @@ struct Driver {
 struct DriverState {
     has_begun: bool,
     has_stopped: bool,
+    is_suspended: bool,
     progress: DriverProgress,
     stretches: Vec<Interval>,
     served: driver::RecentSuccesses,
@@ -404,14 +411,25 @@ impl Driver {
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
             .on(|driver, _: driver::Poll| async move {
                 let suspects_a_loss = driver.process.record.lock().has_suspect;
-                Ok(DriverProgress { suspects_a_loss, ..driver.state.lock().progress.clone() })
+                let progress = &mut driver.state.lock().progress;
+                if suspects_a_loss && driver.process.role.number == 0 {
+                    progress.suspects =
+                        vec![SuspectGroup { group: 7, is_retired: true, evidence: json!(null) }];
+                }
+                Ok(DriverProgress { suspects_a_loss, ..progress.clone() })
             })
-            .on(|_, _: driver::Suspend| async { Ok(0) })
+            .on(|driver, driver::Suspend { is_suspended }| async move {
+                driver.state.lock().is_suspended = is_suspended;
+                driver.process.record.lock().is_suspended = is_suspended;
+                Ok(0)
+            })
             .on(|_, _: driver::HangUp| async { Ok(0) })
             .on(|_, _: driver::Disturbances| async { Ok(()) })
-            .on(|driver, _: driver::ReadSettled| async move {
+            .on(|driver, driver::ReadSettled { inherited }| async move {
                 driver.process.record.lock().settled_reads += 1;
                 sleep(SETTLED_READS_TIME).await;
+                driver.process.record.lock().inherited_suspects += inherited.len();
+                driver.state.lock().progress.suspects.clear();
                 Ok(())
             })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
@@ -532,13 +550,16 @@ impl Driver {
 
     fn send_request(&self) {
         let (Process { fleet, record, .. }, state) = (&self.process, &mut *self.state.lock());
-        if !state.has_begun || state.has_stopped || !self.can_record() {
+        if !state.has_begun || state.has_stopped || state.is_suspended || !self.can_record() {
             return;
         }
         // At the plan's rate, each of the two drivers is offered one operation in each interval.
         let is_starved = record.lock().flaw == Some(Flaw::UnsentLoad) && self.process.role.number < 2;
         let counts = &mut state.progress.counts;
         counts.offered += 1;
+        if record.lock().sends_one_in.is_some_and(|one_in| !counts.offered.is_multiple_of(one_in)) {
+            return;
+        }
         *if is_starved { &mut counts.missed } else { &mut counts.issued } += 1;
         let (now, serving) = (self.process.now(), fleet.serving_nodes());
         for index in 0..NODES {

@@ -99,6 +99,10 @@ impl Watchlist {
         }
     }
 
+    pub fn suspects(&self) -> impl Iterator<Item = Target> {
+        self.suspects.iter().map(|suspect| suspect.target)
+    }
+
     pub fn is_suspect(&self, group: Key) -> bool {
         self.suspects.iter().any(|suspect| suspect.target.group == group)
     }

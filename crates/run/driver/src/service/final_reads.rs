@@ -32,11 +32,14 @@ impl Driver {
         Ok(())
     }
 
-    pub(super) async fn read_settled(self: Arc<Self>, _: ReadSettled) -> anyhow::Result<()> {
+    pub(super) async fn read_settled(
+        self: Arc<Self>,
+        ReadSettled { inherited }: ReadSettled,
+    ) -> anyhow::Result<()> {
         let resumed = self.suspension.turn_of_a_drain()?;
         let mut idle = self.workload.lock().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.read_settled(resumed).await)
+        self.or_die(workload.read_settled(inherited, resumed).await)
     }
 
     pub(super) async fn note_lost_nodes(&self) -> anyhow::Result<()> {

@@ -102,6 +102,8 @@ pub struct State {
     pub empty_node: Option<NodeId>,
     /// This node has a value for every `eventual` key, and the others have none.
     pub diverged_node: Option<NodeId>,
+    /// Each read there finds another value.
+    pub diverged_reads: Option<u64>,
     /// Every node but the first reads every register as this, until the next swap.
     pub replicas_copy: Option<Bytes>,
     /// Like a built-in adapter, it leaves late replies to the driver.
@@ -419,8 +421,10 @@ impl Client for Connection {
             return Ok(history::counter::Reply::Count(0).into());
         }
         if let GroupCall::Eventual(_) = call {
-            let value =
-                (self.store.state().diverged_node == Some(self.node)).then(|| record::damaged(b"old"));
+            let mut state = self.store.state();
+            state.diverged_reads = state.diverged_reads.map(|reads| reads + 1);
+            let old = format!("old {}", state.diverged_reads.unwrap_or(0));
+            let value = (state.diverged_node == Some(self.node)).then(|| record::damaged(old.as_bytes()));
             return Ok(
                 if call.observes() { eventual::Reply::Value(value) } else { eventual::Reply::Done }.into()
             );

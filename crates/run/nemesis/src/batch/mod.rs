@@ -202,7 +202,7 @@ impl BatchRun<'_, '_> {
     }
 
     async fn begin(&mut self, member: Member, binding: Binding) -> Result<()> {
-        let is_retry = self.past.retries_of(&member.episode) > 0;
+        let is_retry = self.past.is_retry(&member.episode);
         let number = self.announce(&member.episode).await?;
         let (turn, episode) = (member.turn.clone(), member.episode.clone());
         self.begun.send(Begun { number, turn, binding, episode, is_retry }).ok();
@@ -253,6 +253,7 @@ impl BatchRun<'_, '_> {
             self.check_overlap(&mut episode).await;
         }
         executor.discount_incidents(&mut episode);
+        executor.discount_starvation(&mut episode, &turn, self.past).await;
         if !executor.finishing.is_cancelled() && self.past.plan_retry(&episode, turn) {
             episode.ending = Some(Ending::Retried(executor.cluster.now().latest));
         } else if episode.script.optional {

@@ -37,6 +37,7 @@ use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::retries::retry_for;
+use crate::starved_attempts::StarvedAttempts;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::evidence::EvidenceKeeper;
 use crate::supervise::failed_checks::FailedChecks;
@@ -83,6 +84,7 @@ pub(crate) struct Executor {
     pub suspension: Suspension,
     pub bursts: Bursts,
     pub idleness: Idleness,
+    pub starved_attempts: StarvedAttempts,
     pub finishing: CancellationToken,
 }
 
@@ -141,6 +143,7 @@ impl Executor {
             evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
             idleness: Idleness::default(),
+            starved_attempts: StarvedAttempts::default(),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,

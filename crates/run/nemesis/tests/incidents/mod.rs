@@ -143,3 +143,66 @@ async fn a_crash_during_a_pause_or_a_repeated_heal_is_still_a_failure() {
         assert_eq!(failures(&run.run_to_end(nemesis).await).len(), 1);
     }
 }
+
+/// Starts a nemesis on a host that is never calm.
+async fn starved_nemesis(run: &mut Run) -> RunningNemesis {
+    run.load.starved_until = Some(END);
+    run.start_nemesis().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
+    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    run.model.facts().ignores = Some(Action::Pause);
+    let nemesis = starved_nemesis(&mut run).await;
+    run.until_journalled(|journal| journal.retries().count() >= 6).await;
+    run.model.facts().ignores = None;
+    run.assert_valid(&run.run_to_end(nemesis).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_never_works_is_given_up_on_a_host_that_is_never_calm() {
+    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    run.model.facts().ignores = Some(Action::Pause);
+    let nemesis = starved_nemesis(&mut run).await;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_invalid(&journal, "pause of n1 was not confirmed");
+    let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
+    assert_eq!((starved, journal.episodes.len()), (12, 16));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_was_not_reached_is_repeated_although_the_starvation_is_reported_only_afterwards() {
+    let slow = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
+    for is_starved in [true, false] {
+        let mut run = Run::new(&script("", slow)).await;
+        run.model.facts().diskless = [NodeId(0)].into();
+        let mut nemesis = run.start_nemesis().await;
+        run.until_journalled(|journal| journal.episodes.iter().any(|it| it.faults[0].healed.is_some())).await;
+        sleep(Duration::from_secs(1)).await;
+        run.model.facts().diskless.clear();
+        run.load.starved_until = is_starved.then(|| run.model.now().latest);
+        nemesis.load = run.load;
+        run.drivers.follow(&nemesis.nemesis, run.load, &run.plan);
+        let journal = run.run_to_end(nemesis).await;
+        if is_starved { run.assert_valid(&journal) } else { run.assert_invalid(&journal, "never reached") }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_stays_in_effect_while_the_loads_end_is_put_off() {
+    let run = Run::new("kinds = ['pause']").await;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    nemesis.until(|_| nemesis.nemesis.hold(true)).await;
+    // The load is suspended, so the store could not be seen to serve again.
+    run.drivers.report(served(Time(0), Time(0)));
+    for _ in 0..10 {
+        nemesis.nemesis.begin(Begin { end: run.model.now().latest + Duration::from_secs(1), ..run.load });
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+            assert!(nemesis.nemesis.hold(true));
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}

@@ -2,7 +2,7 @@
 //! has suspended the load and the faults.
 //!
 //! A settled read binds the store as soon as it is recorded, and nothing can withdraw it. So one is made only after an
-//! ordinary read has shown the same damage, at the end of a time in which the store was provably left alone. A correct store
+//! ordinary read has shown damage, at the end of a time in which the store was provably left alone. A correct store
 //! gets none, and a fault that begins just afterwards can't be mistaken for a bug.
 
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use adapters::Key;
 use anyhow::Result;
 use history::{Listed, NodeId};
+use results::SuspectGroup;
 use tokio::time::Instant;
 
 use super::{Session, SessionWorkload, To};
@@ -23,6 +24,8 @@ const STEPS_PER_SUSPECTS_READ: u64 = 5;
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// The controller hears of a suspect after this long, or after the model's time to settle if that is shorter.
 const MAX_SUSPICION: Duration = Duration::from_secs(2);
+/// One suspect is enough for a verdict.
+const MAX_REPORTED_SUSPECTS: usize = 64;
 /// The pause between two looks for the report that no node has restarted.
 const REPORT_WAIT: Duration = Duration::from_millis(10);
 
@@ -117,7 +120,31 @@ pub(super) async fn inspect_if_due<W: SessionWorkload>(
     (all.is_under_way, all.last) = (false, Some(now));
     all.watchlist.note(target, finding?, now);
     let is_overdue = |it: Convergence| all.watchlist.has_suspected_for(it.within.min(MAX_SUSPICION), now);
-    shared.scoreboard.set_suspects_a_loss(convergence.is_some_and(is_overdue));
+    let is_overdue = convergence.is_some_and(is_overdue);
+    shared.scoreboard.set_suspects(if is_overdue { suspects(workload, &all.watchlist) } else { Vec::new() });
+    shared.scoreboard.set_suspects_a_loss(is_overdue);
+    Ok(())
+}
+
+/// The suspects, as another driver could [`inherit`] them.
+pub(super) fn suspects(workload: &impl SessionWorkload, watchlist: &Watchlist) -> Vec<SuspectGroup> {
+    let describe = |Target { group, is_retired }| SuspectGroup {
+        group: group.0,
+        is_retired,
+        evidence: workload.evidence(group),
+    };
+    watchlist.suspects().take(MAX_REPORTED_SUSPECTS).map(describe).collect()
+}
+
+pub(super) fn inherit(
+    workload: &impl SessionWorkload,
+    watchlist: &mut Watchlist,
+    suspects: Vec<SuspectGroup>,
+) -> Result<()> {
+    for SuspectGroup { group, is_retired, evidence } in suspects {
+        workload.inherit(Key(group), evidence)?;
+        watchlist.suspect(Target { group: Key(group), is_retired }, Instant::now());
+    }
     Ok(())
 }
 
@@ -133,8 +160,10 @@ pub(super) async fn decide_suspects<W: SessionWorkload>(
         let began = Instant::now();
         let finding = read(workload, session, target, |_| true, |call| call).await?;
         let unchanged_since = shared.inspections.lock().watchlist.note(target, finding, Instant::now());
-        if unchanged_since.is_some_and(|since| since + within <= began)
-            && was_left_alone(session, within, began).await?
+        // Replies that have changed may show a write that landed late, which then gets its own time to settle.
+        let time = unchanged_since.map(|since| if since + within <= began { within } else { 2 * within });
+        if let Some(time) = time
+            && was_left_alone(session, time, began).await?
             && read(workload, session, target, |_| true, W::settled).await? != Finding::Unanswered
         {
             shared.inspections.lock().watchlist.clear(target.group);

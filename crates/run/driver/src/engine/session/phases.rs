@@ -12,13 +12,15 @@ use history::{Listed, NodeId, Operations, Time};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use results::SuspectGroup;
 use results::obligations::Obligation;
+use serde_json::Value as Json;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::inspections::{Convergence, decide_suspects, inspect_if_due};
+use super::inspections::{Convergence, decide_suspects, inherit, inspect_if_due, suspects};
 use super::refusals::RefusalPace;
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
@@ -76,6 +78,16 @@ pub trait SessionWorkload: Send + Sync + 'static {
     /// If a store that had settled could not have given these replies to the whole reads, their hash.
     fn unsettled(&self, _group: Key, _replies: &[<Self::Model as Operations>::Reply]) -> Option<u64> {
         None
+    }
+
+    /// What another driver must know to take over a suspect, beyond the group's number.
+    fn evidence(&self, _suspect: Key) -> Json {
+        Json::Null
+    }
+
+    /// Takes in another driver's [`evidence`](Self::evidence).
+    fn inherit(&self, _suspect: Key, _evidence: Json) -> Result<()> {
+        Ok(())
     }
 
     /// The same read, as one that must not lag.
@@ -237,8 +249,9 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         tokio::join!(retries, end).0
     }
 
-    async fn read_settled(&mut self, resumed: CancellationToken) -> Result<()> {
+    async fn read_settled(&mut self, inherited: Vec<SuspectGroup>, resumed: CancellationToken) -> Result<()> {
         let Some(Convergence { within, .. }) = self.workload.convergence() else { return Ok(()) };
+        inherit(&*self.workload, &mut self.shared.inspections.lock().watchlist, inherited)?;
         self.shared.survey().await;
         let (over, is_first) = (resumed.child_token(), AtomicBool::new(true));
         let phase = Phase { writes: Some(Kind::Write), over: over.clone(), ..Phase::default() };
@@ -260,7 +273,12 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             done = reads => done?,
             () = give_up => {}
         }
-        self.shared.inspections.lock().watchlist.end_settled_period();
+        let watchlist = &mut self.shared.inspections.lock().watchlist;
+        // A period that the controller gave up was no chance to decide anything.
+        if !resumed.is_cancelled() {
+            watchlist.end_settled_period();
+        }
+        self.shared.scoreboard.set_suspects(suspects(&*self.workload, watchlist));
         self.shared.scoreboard.set_suspects_a_loss(false);
         Ok(())
     }
@@ -316,8 +334,14 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
         let retired = session.shared.retired.lock().take_due();
         retired.inspect(|&group| session.shared.worker_context.waits.lock().retire(group, Instant::now()));
         match retired {
-            Some(group) if workload.final_read(session, group).await? => session.note_retired(group),
-            Some(group) => session.shared.retired.lock().unfinished.push_back(group),
+            Some(group) => match workload.final_read(session, group).await {
+                Ok(true) => session.note_retired(group),
+                // The load may resume after a suspension has ended this read.
+                unfinished => {
+                    session.shared.retired.lock().unfinished.push_back(group);
+                    unfinished?;
+                }
+            },
             None => inspect_if_due(workload, session).await?,
         }
         workload.step(session, &mut worker).await?;

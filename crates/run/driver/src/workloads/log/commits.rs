@@ -14,6 +14,7 @@ use anyhow::Result;
 use history::log::{Call, Group, Offset, Partition, Reply};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde_json::{Value as Json, json};
 use tokio::time::Instant;
 
 use super::{LogSession, Topic};
@@ -33,6 +34,9 @@ pub(super) const CONVERGENCE: Convergence =
 const MAX_SOURCES: usize = 64;
 
 pub(super) type Offsets = BTreeMap<Partition, Offset>;
+
+/// An entry of [`MissingCommits`] for another driver: each partition's last offset, and those that it may hold instead.
+type Evidence = Option<(Group, Vec<(Partition, Option<Offset>, Vec<Offset>)>)>;
 
 /// What the store may hold for one consumer group.
 #[derive(Clone, Default)]
@@ -122,6 +126,31 @@ impl MissingCommits {
         self.0.lock().get(&topic).map(|&(group, _)| Call::Committed { group, is_final: false })
     }
 
+    pub fn evidence(&self, topic: Key) -> Json {
+        let missing = self.0.lock();
+        let owed = |(partition, it): (&Partition, &Committed)| {
+            (*partition, it.last, it.sources.iter().map(|it| it.0).collect())
+        };
+        let evidence: Evidence =
+            missing.get(&topic).map(|(group, it)| (*group, it.partitions.iter().map(owed).collect()));
+        json!(evidence)
+    }
+
+    pub fn inherit(&self, topic: Key, evidence: Json) -> Result<()> {
+        if let Some((group, owed)) = serde_json::from_value::<Evidence>(evidence)? {
+            let partitions = owed.into_iter().map(|(partition, last, sources)| {
+                (
+                    partition,
+                    Committed { last, sources: sources.into_iter().map(|offset| (offset, None)).collect() },
+                )
+            });
+            self.0
+                .lock()
+                .insert(topic, (group, Acknowledged { partitions: partitions.collect(), failed_reads: 0 }));
+        }
+        Ok(())
+    }
+
     pub fn unsettled(&self, topic: Key, replies: &[Reply]) -> Option<u64> {
         let missing = self.0.lock();
         let (_, owed) = missing.get(&topic)?;
@@ -143,6 +172,22 @@ mod tests {
             acknowledged.inspect(|&end| group.note_acknowledged(&[(0, offset)].into(), at(sent)..at(end)));
         }
         (0..10).filter(|&offset| group.is_lost_in(&Reply::Committed { offsets: vec![(0, offset)] })).collect()
+    }
+
+    #[test]
+    fn another_driver_can_tell_from_the_evidence_whether_a_commit_is_missing() {
+        let (mut owed, now) = (Acknowledged::default(), Instant::now());
+        [1, 3].into_iter().for_each(|offset| owed.note_sent(&[(0, offset)].into()));
+        owed.note_acknowledged(&[(0, 3)].into(), now..now);
+        let (lost, heir) = (MissingCommits::default(), MissingCommits::default());
+        lost.0.lock().insert(Key(7), (1, owed));
+        heir.inherit(Key(7), lost.evidence(Key(7))).unwrap();
+        let is_missing =
+            |offset| heir.unsettled(Key(7), &[Reply::Committed { offsets: vec![(0, offset)] }]).is_some();
+        assert_eq!(
+            ([0, 1, 2, 3].map(is_missing), heir.read(Key(7))),
+            ([true, false, true, false], lost.read(Key(7)))
+        );
     }
 
     #[test]

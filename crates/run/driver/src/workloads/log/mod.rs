@@ -326,6 +326,14 @@ impl SessionWorkload for Logs {
         self.missing_commits.unsettled(topic, replies).filter(|_| !replies.is_empty())
     }
 
+    fn evidence(&self, topic: Key) -> serde_json::Value {
+        self.missing_commits.evidence(topic)
+    }
+
+    fn inherit(&self, topic: Key, evidence: serde_json::Value) -> Result<()> {
+        self.missing_commits.inherit(topic, evidence)
+    }
+
     fn settled(read: Call) -> Call {
         if let Call::Committed { group, .. } = read {
             Call::Committed { group, is_final: true }

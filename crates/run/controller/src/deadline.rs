@@ -1,0 +1,159 @@
+//! When the load ends: after the plan's duration of time that counts in [the account](results::account), and after it
+//! has made up for what was not sent.
+
+use std::time::Duration;
+
+use coordination::RoleKind;
+use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
+use history::{Interval, Time};
+use plan::Plan;
+use results::account::Account;
+
+use crate::run::Run;
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A load may be extended by a quarter to make up for the tester's shortfall, and a short one by this much.
+const MIN_EXTENSION_LIMIT: Duration = Duration::from_secs(5);
+/// The drivers may miss this much more before they hear that the load has ended.
+const SHORTFALL_MARGIN: Duration = Duration::from_millis(500);
+
+/// A load's account, as of one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Deadline {
+    /// The end that suspensions and incidents call for.
+    base: Time,
+    /// How much starved load may be made up after that.
+    unsent: Duration,
+    /// How long the episodes took that were repeated for starvation.
+    repeated: Duration,
+    /// See [`nemesis::Begin::starved_until`].
+    pub starved_until: Option<Time>,
+}
+
+/// What the leader keeps from one round of the load to the next.
+#[derive(Default)]
+pub(crate) struct Extensions {
+    for_starvation: Duration,
+    /// How much time had counted when the load was first due to end.
+    first_due: Option<Duration>,
+}
+
+impl Deadline {
+    pub fn of(plan: &Plan, account: &Account, start: Time, now: Time) -> Deadline {
+        let until = if account.open_suspension().is_some() { now } else { Time(i64::MAX) };
+        let (load, limit) = (Interval { from: start, until }, plan.tester.max_extension);
+        let (lost, repeated) = (account.lost().length_within(load), account.repeated(load));
+        let starved = account.starvation().anywhere().hull();
+        Deadline {
+            base: start + plan.workload.duration + account.only_suspended(load) + lost.min(limit),
+            unsent: account.unsent().min(limit.saturating_sub(lost + repeated)),
+            repeated,
+            starved_until: starved.map(|it| it.until).filter(|_| account.extension_needed(load) < limit),
+        }
+    }
+
+    pub fn time_left(&self, now: Time) -> Duration {
+        (self.base + self.unsent).since(now)
+    }
+}
+
+impl Extensions {
+    /// Starvation puts the end off only to a time that is still to come, since the nemesis begins its last recovery window
+    /// again at each change. A run that `is_hopeless` makes up no more.
+    pub fn end(&mut self, deadline: &Deadline, now: Time, is_hopeless: bool) -> Time {
+        if !deadline.time_left(now).is_zero() && !is_hopeless {
+            self.for_starvation = deadline.unsent;
+        }
+        deadline.base + self.for_starvation
+    }
+
+    /// When the nemesis must have finished its schedule.
+    pub fn latest_end(&self, deadline: &Deadline, plan: &Plan) -> Time {
+        let overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT + deadline.repeated;
+        deadline.base + self.for_starvation + overrun
+    }
+}
+
+impl Run {
+    pub(crate) fn deadline(&self, start: Time, now: Time) -> Deadline {
+        Deadline::of(&self.run_spec.plan, &self.account(), start, now)
+    }
+
+    /// How much more load is to come, unless the schedule outlasts it.
+    pub(crate) fn load_left(&self, now: Time) -> Duration {
+        self.load_so_far().map(|load| self.deadline(load.start, now).time_left(now)).unwrap_or_default()
+    }
+
+    /// Whether the record bears out the `deadline` of this `load`: no other incident or suspension has been or is in
+    /// progress, that the load could still make up for.
+    pub(crate) async fn is_final(&self, deadline: &Deadline, load: Interval) -> bool {
+        // Without the record the run can't pass, however long its load.
+        if !self.account().suspensions().is_empty() {
+            self.flush_events().await.ok();
+        }
+        self.read_account().await.ok();
+        let (account, latest) = (self.account(), self.deadline(load.from, load.until));
+        let is_spent = account.lost().length_within(load) > self.run_spec.plan.tester.max_extension;
+        account.open_suspension().is_none()
+            && latest.base == deadline.base
+            && (is_spent || !self.has_unlogged_incident())
+    }
+
+    /// Whether the tester has left so much of a `load` unsent that the run would be invalid, and may still extend the load
+    /// for that. Call it only once the load is due to end.
+    pub(crate) async fn has_load_to_make_up(&self, load: Interval, extensions: &mut Extensions) -> bool {
+        let (workload, account) = (&self.run_spec.plan.workload, self.account());
+        let counted = account.counted().length_within(load).saturating_sub(extensions.for_starvation);
+        let extended = counted.saturating_sub(*extensions.first_due.get_or_insert(counted));
+        let left = MIN_EXTENSION_LIMIT.max(workload.duration / 4).saturating_sub(extended);
+        let lasted = account.unsuspended().length_within(load);
+        let seems_so = || {
+            let delivered = |driver: &driver::Progress| driver.counts.offered - driver.counts.missed;
+            let delivered: u64 = self.reports().drivers.values().map(delivered).sum();
+            Duration::from_secs(delivered)
+                .checked_div(workload.rate)
+                .is_some_and(|delivered| is_worth_extending(delivered, lasted, left, workload.duration))
+        };
+        if !seems_so() {
+            return false;
+        }
+        // Counts that are a moment old overstate the shortfall.
+        let drivers = self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_TIMEOUT).await;
+        self.reports().note_drivers(drivers);
+        seems_so()
+    }
+}
+
+/// Whether to go on with a load that has `delivered` so much of the time that it `lasted`, and has an extension `left`.
+///
+/// More load can use up the seconds that are always allowed. So a load that is only just within its allowance is
+/// extended only if, at its rate so far, that would make it safe.
+fn is_worth_extending(delivered: Duration, lasted: Duration, left: Duration, planned: Duration) -> bool {
+    if delivered.is_zero() || lasted.is_zero() || left.is_zero() {
+        return false;
+    }
+    let exceeds = |lost, lasted| verdict::exceeds_allowance(lost, lasted, planned);
+    let lost = lasted.saturating_sub(delivered);
+    let lost_by_then = lost.mul_f64((lasted + left).div_duration_f64(lasted));
+    exceeds(lost, lasted)
+        || exceeds(lost + SHORTFALL_MARGIN, lasted)
+            && !exceeds(lost_by_then + SHORTFALL_MARGIN, lasted + left)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_within_its_allowance_is_not_extended_until_it_is_over_it() {
+        let extends = |delivered_ms, seconds| {
+            let planned = Duration::from_secs(seconds);
+            is_worth_extending(Duration::from_millis(delivered_ms), planned, MIN_EXTENSION_LIMIT, planned)
+        };
+        // At this rate, 13 s would lose 7.6 s.
+        assert!(!extends(3300, 8));
+        assert!(extends(2900, 8));
+        assert!(extends(11_300, 16));
+        assert!(!extends(12_000, 16));
+    }
+}
