@@ -6,14 +6,21 @@
 //! the ending of every run that was begun, since the one that is missing may be the only failure.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use history::{Interval, Time};
 use plan::{Check, Plan};
 use results::event_log::{CheckEnding, CheckEvent, RunEvent, ServiceEvent};
+use results::starvation::Starvation;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::{Effect, Excuse, Timeline};
 use crate::{Facts, Reason};
+
+/// After severe starvation a check must keep failing for this long, or for the store's limit if that is shorter.
+const STARVED_SETTLE: Duration = Duration::from_secs(5);
+/// Starvation that ended this long before a check may have cost the store an election.
+const AFTER_STARVATION: Duration = Duration::from_secs(2);
 
 /// What a run's checks give against a pass.
 #[derive(Default)]
@@ -23,6 +30,8 @@ pub(crate) struct Checks {
     pub inconclusive: Vec<Reason>,
     /// The passes that are missing.
     pub unfinished: Vec<Reason>,
+    /// A note for each check that passed only because its `settle` ran slowly.
+    pub tried_again: Vec<String>,
 }
 
 type Attempt<'a> = (Interval, &'a CheckEvent);
@@ -39,7 +48,7 @@ impl Checks {
             checks.inconclusive.extend(lost_ending(facts, name, &attempts).map(Reason::suspicion));
             attempts.retain(|(_, event)| event.ending != CheckEnding::Cancelled);
             attempts.sort_by_key(|(during, _)| during.until.0);
-            match first_trouble(facts, timeline, check, &attempts) {
+            match first_trouble(facts, timeline, check, &attempts, &mut checks.tried_again) {
                 Some(Ok(failure)) => checks.failures.push(failure),
                 Some(Err(why)) => checks.inconclusive.push(why),
                 None => checks.unfinished.extend(missing_pass(facts, name, &attempts)),
@@ -71,17 +80,39 @@ pub fn failed_check(
     }
 }
 
+/// For how long a check must have kept `failing` before a run with this `ending` counts. That time runs slowly while a machine
+/// is starved. No shortage of CPU time explains a wrong value.
+pub fn time_to_fail(
+    plan: &Plan,
+    check: &Check,
+    ending: CheckEnding,
+    starvation: &Starvation,
+    failing: Interval,
+) -> Duration {
+    let from = Time(failing.from.0.saturating_sub_unsigned(AFTER_STARVATION.as_nanos() as u64));
+    match !is_wrong_value(check, ending) && starvation.was_severe(Interval { from, ..failing }) {
+        true => check.settle.max(STARVED_SETTLE.min(plan.store.ready.heal)),
+        false => check.settle,
+    }
+}
+
+fn is_wrong_value(check: &Check, ending: CheckEnding) -> bool {
+    !check.reads.is_empty() && ending == CheckEnding::Exited(Check::WRONG_VALUE)
+}
+
 /// The first failure that is the store's, or else the first reason that the check shows nothing.
 fn first_trouble(
     facts: &Facts,
     timeline: &Timeline,
     check: &Check,
     attempts: &[Attempt],
+    tried_again: &mut Vec<String>,
 ) -> Option<Result<StoreFailure, Reason>> {
     let (mut has_passed, mut failing_since, excuses) = (false, None, &timeline.excuses());
     // A failure that can't be blamed on the store counts for nothing only if the check passes before the next fault.
     let mut doubt: Option<(Time, Reason)> = None;
-    let (mut unattended, mut unmeasured) = (None, None);
+    let (mut unattended, mut unmeasured, mut slow_to_settle, starvation) =
+        (None, None, None, facts.starvation());
     for &(during, event) in attempts {
         if let Some((_, why)) = doubt.take_if(|(at, _)| has_episode(facts, *at, during.from)) {
             if !why.is_shortfall() {
@@ -92,6 +123,7 @@ fn first_trouble(
         }
         if event.ending == CheckEnding::PASSED {
             (has_passed, failing_since, doubt) = (true, None, None);
+            tried_again.extend(slow_to_settle.take());
             continue;
         }
         let from = failing_since.take().unwrap_or(during.from);
@@ -99,10 +131,20 @@ fn first_trouble(
         let printed =
             event.output.lines().next_back().map(|line| format!(": {line:.300}")).unwrap_or_default();
         let evidence = &failure.evidence;
-        let is_wrong_value =
-            !check.reads.is_empty() && event.ending == CheckEnding::Exited(Check::WRONG_VALUE);
-        let is_settling =
-            event.ending.is_failure() && !is_wrong_value && during.from.since(from) < check.settle;
+        let is_wrong_value = is_wrong_value(check, event.ending);
+        let failed_for = starvation.counted(Interval { from, until: during.from });
+        let is_settling = event.ending.is_failure()
+            && !is_wrong_value
+            && failed_for < time_to_fail(&facts.plan, check, event.ending, &starvation, failure.during);
+        if is_settling && failed_for >= check.settle {
+            // Starvation may explain a failure that passes, but so may a bug.
+            unattended.get_or_insert(Reason::suspicion(format!(
+                "{evidence} while a machine was starved of CPU time, and did not keep failing{printed}"
+            )));
+        } else if is_settling && during.from.since(from) >= check.settle {
+            slow_to_settle =
+                Some(format!("Tried again, since a machine was starved of CPU time: {evidence}."));
+        }
         if is_settling || event.ending == CheckEnding::Stalled {
             failing_since = (is_settling && !event.was_stalled).then_some(from);
             let why = Reason::shortfall(format!("{evidence}, and was not run again in time{printed}"));

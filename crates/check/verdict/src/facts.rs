@@ -177,6 +177,10 @@ impl Facts {
         Timeline::of_run(self)
     }
 
+    pub fn starvation(&self) -> results::starvation::Starvation {
+        results::starvation::Starvation::of(&self.log)
+    }
+
     /// When the first of the run's final `violations` was confirmed, if that is known. The loss that an early drain finds is
     /// withdrawn if its message comes after all, and its time then says nothing of the others.
     pub(crate) fn first_confirmed(&self, violations: &[Violation]) -> Option<Time> {

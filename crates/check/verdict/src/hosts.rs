@@ -37,13 +37,10 @@ impl Hosts {
     /// Returns whether that changed anything.
     pub fn record(&mut self, machine: &str, new: HostProblem) -> bool {
         let problems = &mut self.0.entry(machine.to_owned()).or_default().problems;
-        let key = |known: &HostProblem| (known.problem.cause, known.problem.node);
-        let had_ended = |known: &HostProblem| {
-            known.until.zip(new.after).is_some_and(|(until, after)| after.since(until) > Cause::MIN_GAP)
+        let is_same = |known: &&mut HostProblem| {
+            key(known) == key(&new) && !had_passed(known, &new) && !had_passed(&new, known)
         };
-        let mut occurrences = (1..).zip(problems.iter_mut().filter(|known| key(known) == key(&new)));
-        let most = new.problem.cause.max_occurrences();
-        let Some((_, known)) = occurrences.find(|(nth, known)| !had_ended(known) || *nth == most) else {
+        let Some(known) = problems.iter_mut().find(is_same) else {
             problems.push(new);
             return true;
         };
@@ -53,6 +50,14 @@ impl Hosts {
             known.until = new.until;
         }
         before != (known.after, known.until)
+    }
+
+    /// Keeps only the latest occurrence of each problem on each node.
+    pub fn forget_earlier_occurrences(&mut self) {
+        for Host { problems, .. } in self.0.values_mut() {
+            let all = problems.clone();
+            problems.retain(|old| !all.iter().any(|new| key(old) == key(new) && had_passed(old, new)));
+        }
     }
 
     pub fn has_problem(&self, machine: &str) -> bool {
@@ -96,8 +101,8 @@ impl Hosts {
         }
     }
 
-    /// Each problem as a sentence that begins with its machine. Causes come before their consequences.
-    pub(crate) fn describe(&self, load_start: Option<Time>) -> Vec<String> {
+    /// Each problem's cause, and a sentence that begins with its machine. Causes come before their consequences.
+    pub(crate) fn describe(&self, load_start: Option<Time>) -> Vec<(Cause, String)> {
         // A node's network goes with its init.
         let lost = self.problems().filter(|(_, _, found)| found.problem.cause == Cause::NodeLost);
         let lost = Nodes::from_iter(lost.filter_map(|(_, _, found)| found.problem.node));
@@ -115,7 +120,7 @@ impl Hosts {
         let sentence = |(machine, _, found): (&str, _, &HostProblem)| {
             let at = found.after.zip(load_start).filter(|(after, start)| after.0 > start.0);
             let at = at.map(|(after, start)| format!(", {:.1?} into the load", after.since(start)));
-            format!("machine {machine} {}{}", found.problem, at.unwrap_or_default())
+            (found.problem.cause, format!("machine {machine} {}{}", found.problem, at.unwrap_or_default()))
         };
         problems.into_iter().map(sentence).collect()
     }
@@ -168,6 +173,16 @@ impl Hosts {
     }
 }
 
+fn key(found: &HostProblem) -> (Cause, Option<NodeId>) {
+    (found.problem.cause, found.problem.node)
+}
+
+/// Whether the `later` is another occurrence than the `earlier`.
+fn had_passed(earlier: &HostProblem, later: &HostProblem) -> bool {
+    let gap = earlier.until.zip(later.after).map(|(until, after)| after.since(until));
+    earlier.problem.cause.is_transient() && gap > Some(Cause::MIN_GAP)
+}
+
 /// A machine of the tester's, which has no nodes, can only make the store seem silent.
 fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
     match cause {
@@ -192,10 +207,29 @@ mod tests {
         let mut with = |cause, node| {
             let problem = Problem::new(cause, "it").of_node(NodeId(node));
             hosts.record("m", HostProblem { problem, after: None, until: None });
-            hosts.describe(None)
+            Vec::from_iter(hosts.describe(None).into_iter().map(|(_, sentence)| sentence))
         };
         with(Cause::Network, 0);
         assert_eq!(with(Cause::NodeLost, 0), ["machine m lost the init process of n1 (it)"]);
         assert_eq!(with(Cause::Network, 1)[1], "machine m had a network failure (it)");
+    }
+
+    #[test]
+    fn a_problem_that_keeps_returning_excuses_nothing_in_between_and_its_committed_copy_does_not_grow() {
+        let (mut all, mut committed) = (Hosts::default(), Hosts::default());
+        let at = |minute: u32| Some(Time(0) + Duration::from_secs(60) * minute);
+        let stall = |minute| HostProblem {
+            problem: Problem::new(Cause::DiskStall, ""),
+            after: at(minute),
+            until: at(minute),
+        };
+        for minute in (1..300).chain([0]) {
+            assert!(all.record("m", stall(minute)) && committed.record("m", stall(minute)));
+            committed.forget_earlier_occurrences();
+        }
+        assert!(
+            all.problems().count() == 300 && all.problems().all(|(.., found)| found.after == found.until)
+        );
+        assert_eq!(Vec::from_iter(committed.problems().map(|(.., found)| found.clone())), [stall(299)]);
     }
 }

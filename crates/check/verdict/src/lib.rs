@@ -42,7 +42,7 @@ pub use analysis::{
 };
 pub use availability::{Availability, Latencies, LiveQuestions, abandoned_writes, availability};
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
-pub use checks::failed_check;
+pub use checks::{failed_check, time_to_fail};
 pub use circumstances::Circumstances;
 pub use code_coverage::CodeCoverage;
 pub use coverage::exceeds_allowance;

@@ -28,7 +28,7 @@ pub enum Cause {
     Deviation,
     /// Init can't tell which process is the store's server, so a supervisor could hide its crash.
     HiddenServer,
-    /// Threads that were ready to run had to wait long for a processor.
+    /// Threads that were ready to run had to wait long for a processor. Only old runs have it: see [`crate::starvation`].
     CpuShortage,
     /// The network between two machines failed, for too short a time to count as `Network`.
     BriefOutage,
@@ -55,11 +55,6 @@ pub struct HostProblem {
 impl Cause {
     /// A transient problem that returns after this long is a new occurrence, and excuses nothing in between.
     pub const MIN_GAP: Duration = Duration::from_secs(5);
-
-    /// How many occurrences are kept apart on one node. Any more prolong the last.
-    pub fn max_occurrences(self) -> usize {
-        if self.is_transient() { 32 } else { 1 }
-    }
 
     /// Whether a write that a node had synced may be gone.
     pub fn may_drop_data(self) -> bool {

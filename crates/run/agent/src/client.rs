@@ -150,10 +150,15 @@ impl Agent {
         Self { command: None, ..self.clone() }.ask(AwaitFiring(node, id, limit)).await
     }
 
-    /// Every problem that the machine has had since it admitted the run.
+    /// The problems that the machine has had since it admitted the run. Of one that keeps returning, only the latest.
     pub async fn check_health(&self) -> anyhow::Result<Vec<Report>> {
         // A check changes nothing, so a stalled disk need not hold up a controller failover.
         Self { command: None, ..self.clone() }.ask(CheckHealth).await
+    }
+
+    /// The samples in which the run was starved on this machine, after the first `known`. `None` if that is not measured.
+    pub async fn measure_cpu(&self, known: u64) -> anyhow::Result<Option<sandbox::health::CpuReport>> {
+        Self { command: None, ..self.clone() }.ask(MeasureCpu(known)).await
     }
 
     /// What the machine still has of `node`. The agent answers without waiting for other requests, so a

@@ -287,6 +287,7 @@ arguments! {
     TakeTrace(NodeId);
     AwaitFiring(NodeId, u64, Duration);
     CheckHealth;
+    MeasureCpu(u64);
     SurvivingStateOf(NodeId);
     Act(Vec<NodeId>, Action);
     Probe(Vec<NodeId>, Condition);
@@ -341,6 +342,7 @@ rpc::requests! {
     TakeTrace => Vec<Traced>, within SLOW;
     AwaitFiring => Option<Firing>, within SLOW;
     CheckHealth => Vec<Report>, within SLOW;
+    MeasureCpu => Option<sandbox::health::CpuReport>, within SLOW;
     SurvivingStateOf => SurvivingState;
     Act => Vec<Evidence>, within SLOW;
     Probe => Vec<Evidence>, within SLOW;

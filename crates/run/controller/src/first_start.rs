@@ -153,7 +153,15 @@ impl Run {
             (self.stamp().await?, if exited.is_empty() { Effect::Silence } else { Effect::Crash });
         self.check_hosts_of_nodes(at).await?;
         let excuses = self.final_health().await?.excuses(plan);
-        if excuses.iter().any(|excuse| excuse.during.from.0 <= at.0 && excuse.effects.contains(&effect)) {
+        if excuses.iter().any(|excuse| excuse.during.from.0 <= at.0 && excuse.effects.contains(&effect))
+            || effect == Effect::Silence
+                && self
+                    .starvation
+                    .lock()
+                    .clock
+                    .starvation()
+                    .was_severe(history::Interval { from: history::Time(i64::MIN), until: at })
+        {
             return Ok(None);
         }
         let nodes = match exited.is_empty() {

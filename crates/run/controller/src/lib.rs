@@ -53,6 +53,7 @@ mod shares;
 mod simulation;
 mod standby;
 mod startup;
+mod starvation;
 mod status;
 mod submission;
 mod supervisor;
@@ -129,6 +130,7 @@ async fn lead(run: Run) -> Result<()> {
         never = Box::pin(run.mark_prefixes()) => match never {},
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
+        never = Box::pin(run.watch_starvation()) => match never {},
         never = run.watch_availability() => match never {},
         Err(error) = run.watch_disk_room() => Err(error),
         ended = Box::pin(run.run_phases()) => ended,

@@ -2,7 +2,7 @@
 //! nodes' logs can be matched with a witness.
 //!
 //! Each problem is logged as soon as it is reported. It is committed to the coordination store as well, since a full or
-//! failing disk is what destroys a record.
+//! failing disk is what destroys a record. That copy has only the latest occurrence of each, so it can't outgrow its value.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -177,7 +177,7 @@ impl Run {
     }
 
     async fn record_problem(&self, machine: &str, found: HostProblem) -> Result<()> {
-        if !self.state().hosts.record(machine, found.clone()) {
+        if !self.reports().hosts.record(machine, found.clone()) {
             return Ok(());
         }
         warn!("machine {machine} {}", found.problem);
@@ -193,6 +193,7 @@ impl Run {
         self.log.append(during, RunEvent::Process(event));
         self.update_state(|state| {
             state.hosts.record(machine, found);
+            state.hosts.forget_earlier_occurrences();
             state.hosts = self.with_checks(std::mem::take(&mut state.hosts));
         })
         .await

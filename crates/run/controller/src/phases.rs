@@ -61,6 +61,7 @@ impl Run {
             }
             if phase == Phase::Reading {
                 self.log_last_incident().await;
+                self.log_open_spells();
             }
             let next = if self.state().load.is_none() { next.max(Phase::Checking) } else { next };
             self.update_state(|state| state.phase = next).await?;
@@ -318,7 +319,12 @@ impl Run {
             }
         };
         let finish = async {
-            let healed = self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit).await;
+            let since = self.now();
+            let mut healed = self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit).await;
+            while healed.is_err() && !is_hurried && since.is_some_and(|it| self.is_prolonged(heal_limit, it))
+            {
+                healed = self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit / 4).await;
+            }
             has_finished.set(()).ok();
             healed
         };

@@ -72,6 +72,7 @@ pub(crate) struct State {
     pub scripts_idle_until: Option<Time>,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<Problem>,
+    /// Of a problem that keeps returning, only the latest occurrence. The record has them all.
     pub hosts: Hosts,
     /// As [`Facts::missed`].
     pub missed: Vec<results::StoreFailure>,
@@ -192,6 +193,7 @@ pub(crate) struct Run {
     reports: Mutex<Reports>,
     /// Notified each time that the roles have been polled for the status.
     pub polled: Notify,
+    pub starvation: Mutex<crate::starvation::KnownStarvation>,
     pub known_incidents: Mutex<KnownIncidents>,
 }
 
@@ -229,6 +231,7 @@ impl Run {
             roles: Roles { active_time: context.active_time().clone(), ..Roles::default() },
             known_incidents: Mutex::default(),
             log: world.log(),
+            starvation: Mutex::default(),
             run_dir: RunDir::at(&context.run_folder),
             state: watch::Sender::new(state),
             updating: Default::default(),
@@ -374,6 +377,8 @@ pub(crate) struct Reports {
     pub waiting: Option<String>,
     /// When the last health check that each machine answered was sent.
     pub health_checked: BTreeMap<MachineName, Time>,
+    /// The problems that this controller has logged.
+    pub hosts: Hosts,
     pub invalid_reason: Option<String>,
     pub unexplained_hang: Option<String>,
     /// Why the first reply that was lost rules out a pass, and when that became known.

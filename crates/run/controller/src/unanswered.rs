@@ -84,7 +84,7 @@ impl Run {
         let limit = plan.store.ready.heal;
         let time = plan.workload.timeout.saturating_mul(TIMEOUTS).clamp(limit + limit / 4, 4 * limit);
         while self.read_everything(since).await.is_err() && self.has_unanswered_request().await {
-            if self.stamp().await?.since(from) >= time {
+            if self.stamp().await?.since(from) >= time && !self.is_prolonged(time, from) {
                 return Ok(Some(from));
             }
         }

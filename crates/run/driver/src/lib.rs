@@ -46,7 +46,7 @@ pub use reads::saved_keys::without_replaced_values;
 pub use requests::{
     Begin, Burst, Close, Disturbances, Drain, HangUp, HasUnanswered, Owed, Pacing, Poll, Prepare, Prepared,
     Publish, ReadFinally, ReadSettled, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares,
-    Stop, Suspend, Undelivered, Unrecovered, UntriedWrites, final_reads_timeout,
+    Starved, Stop, Suspend, Undelivered, Unrecovered, UntriedWrites, final_reads_timeout,
 };
 pub use reseeding::reseed_load;
 pub use service::{serve, serve_on, serve_with};

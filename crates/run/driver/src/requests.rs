@@ -44,6 +44,10 @@ pub struct Pacing {
     pub is_paused: bool,
 }
 
+/// The latest starvation of the run's machines, in which the driver's waits for the store run slowly.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Starved(pub results::starvation::News);
+
 /// Raises the rate to the plan's `burst_rate` until then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Burst {
@@ -202,6 +206,7 @@ rpc::requests! {
     Burst => ();
     Unrecovered => ();
     Pacing => ();
+    Starved => ();
     Owed => ();
     Shares => f64;
     Suspend => u64;

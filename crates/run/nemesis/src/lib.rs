@@ -85,7 +85,7 @@ pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
     AwaitOutage, AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined,
-    Finish, FlushEvents, FoundCluster, Founding, Hold, PollExits, Progress, Settings, SightNodes,
+    Finish, FlushEvents, FoundCluster, Founding, Hold, PollExits, Progress, Settings, SightNodes, Starved,
 };
 pub use schedule::{Learned, Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -144,6 +144,7 @@ pub async fn serve_in<W: World + 'static>(
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })
         .on(|nemesis, report: DriverReport| async move { Ok(nemesis.note_report(report)) })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
+        .on(|nemesis, Starved(news)| async move { Ok(nemesis.hear_of_starvation(news)) })
         .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
         .on(|nemesis, AwaitOutage { since, lost }| async move { Ok(nemesis.await_outage(since, lost).await) })
         .on(|nemesis, SightNodes { after }| async move { nemesis.sight_nodes(after).await })

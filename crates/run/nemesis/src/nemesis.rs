@@ -199,6 +199,11 @@ impl Nemesis {
         traffic.take_wanted(plan)
     }
 
+    /// Answers [`Starved`](crate::Starved).
+    pub fn hear_of_starvation(&self, news: results::starvation::News) -> bool {
+        self.executor.hear_of_starvation(news)
+    }
+
     /// Answers [`AwaitsReport`](crate::AwaitsReport).
     pub async fn awaits_report(&self, within: Duration) -> bool {
         self.executor.traffic.is_awaited(within).await

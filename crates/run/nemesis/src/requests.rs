@@ -85,6 +85,11 @@ pub struct DriverReport {
     pub has_failure: bool,
 }
 
+/// The latest starvation of the run's machines. The answer is true while a limit may be running out, so that the news must be
+/// prompt and precise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Starved(pub results::starvation::News);
+
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AwaitsReport {
@@ -190,6 +195,7 @@ rpc::requests! {
     Begin => Progress;
     DriverReport => Vec<Obligation>;
     AwaitsReport => bool;
+    Starved => bool;
     Finish => Evidence;
     ExamineCluster => Examined;
     CollectExits => CollectedExits;

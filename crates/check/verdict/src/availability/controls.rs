@@ -5,23 +5,22 @@
 //! Fisher's exact test gives the chance that all of the probes were. So a key is blamed only on evidence that the store
 //! was answering others, and few probes need many controls.
 
-use std::time::Duration;
-
 use history::{Interval, Time};
 use results::event_log::{Controls, HealthEvent, LoggedEvent, RunEvent, Tally};
 
-use results::spans::{Spans, length};
+use results::spans::Spans;
 
 const MAX_CHANCE: f64 = 1e-6;
 
 /// Each driver's counts, in the order of their intervals' ends.
 pub(super) struct ControlLog(Vec<(Interval, Controls)>);
 
-/// A time of at least one `limit` in which a subject was not served.
+/// A time of at least one limit in which a subject was not served.
 #[derive(Clone, Copy)]
 pub(super) struct ProbedWait<'a> {
     pub during: Interval,
-    pub limit: Duration,
+    /// The part of it in which the last limit ran out.
+    pub last_limit: Interval,
     pub probing: &'a Spans,
 }
 
@@ -42,7 +41,7 @@ impl ControlLog {
         let (paused, whole) = (self.while_probing(wait), self.sum(wait.during, |_| true));
         // A store that is short of resources may fail most of its writes and none of its reads.
         let alike = |controls: Controls| if is_write { controls.writes } else { controls.all() };
-        let latest = self.sum(wait.last_limit(), |_| true);
+        let latest = self.sum(wait.last_limit, |_| true);
         if alike(latest).answered == 0 && latest.recoveries == 0 {
             return self.singles_out_kind(is_write, probes, wait);
         }
@@ -52,7 +51,7 @@ impl ControlLog {
     /// For writes or reads as a whole. Either nothing was answered for a limit, or the other kind was, throughout.
     pub fn singles_out_kind(&self, is_write: bool, probes: u32, wait: ProbedWait) -> bool {
         let other_kind = |controls: Controls| if is_write { controls.others } else { controls.writes };
-        let latest = self.sum(wait.last_limit(), |_| true);
+        let latest = self.sum(wait.last_limit, |_| true);
         let [paused, whole] = [self.while_probing(wait), latest].map(other_kind);
         let is_steady =
             whole.failed == 0 || [paused, whole].into_iter().any(|it| rules_out_chance(it, probes));
@@ -80,13 +79,6 @@ impl ControlLog {
             others: sum.others + more.others,
             recoveries: sum.recoveries.saturating_add(more.recoveries),
         })
-    }
-}
-
-impl ProbedWait<'_> {
-    fn last_limit(self) -> Interval {
-        let spare = length(self.during).saturating_sub(self.limit);
-        Interval { from: self.during.from + spare, ..self.during }
     }
 }
 

@@ -1,4 +1,7 @@
 //! Whether one silence met its limit, missed it, or shows neither.
+//!
+//! A limit is met by the wall clock, and missed only by the slowest clock that the store may have had: that of a node whose time
+//! is slewed, or of a [starved](results::starvation) machine.
 
 use std::time::Duration;
 
@@ -7,6 +10,7 @@ use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent, Subject};
 use results::journal::Nodes;
 use results::obligations::Classifier;
+use results::starvation::Starvation;
 
 use super::MIN_PROBES;
 use super::controls::{ControlLog, ProbedWait};
@@ -42,6 +46,8 @@ pub(super) enum Doubt {
     NeverServed,
     /// It was served this long after its limit began.
     ServedLate(Duration),
+    /// The limit ended by the wall clock, but not by the time that the machines were given.
+    Starved,
     Unwatched,
     NotProbed,
     HardlyAsked,
@@ -60,6 +66,7 @@ pub(super) struct Limit<'a> {
     idle: Spans,
     incidents: Spans,
     slews: Slews,
+    starvation: Starvation,
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
@@ -93,6 +100,7 @@ impl<'a> Limit<'a> {
             idle,
             incidents: facts.incident_spans(),
             slews: Slews::of(facts),
+            starvation: facts.starvation(),
             watched: Spans::from_iter(watched),
             probing,
             served,
@@ -116,6 +124,7 @@ impl<'a> Limit<'a> {
             _ if matches!(silence.what.class(), Some(Class::Feature(it)) if it.may_be_answered_in_vain()) => {
                 Answer::Inconclusive(Doubt::EmptyAnswers)
             }
+            _ if self.is_explained_by_starvation(silence) => Answer::Inconclusive(Doubt::Starved),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
             _ => self.proof(silence, window, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
         }
@@ -126,31 +135,54 @@ impl<'a> Limit<'a> {
         silences.iter().filter(|it| self.is_overdue(it)).filter_map(|it| it.what.node()).collect()
     }
 
-    fn by_slowest_clock(&self, wait: Interval) -> Duration {
+    fn by_slewed_clock(&self, wait: Interval) -> Duration {
         // Nearly every wait is far too short for a slew to matter, and a night has thousands of both.
         let is_close = length(wait) > self.length / 16;
         length(wait).saturating_sub(if is_close { self.slews.lost_within(wait) } else { Duration::ZERO })
     }
 
+    fn by_slowest_clock(&self, wait: Interval) -> Duration {
+        let (slewed, counted) = (self.by_slewed_clock(wait), self.starvation.counted(wait));
+        if counted == length(wait) { slewed } else { counted.mul_f64(slewed.div_duration_f64(length(wait))) }
+    }
+
     fn is_overdue(&self, silence: &Silence) -> bool {
+        self.is_overdue_by(silence, |wait| self.by_slewed_clock(wait), length)
+    }
+
+    fn is_explained_by_starvation(&self, silence: &Silence) -> bool {
+        !self.is_overdue_by(silence, |wait| self.by_slowest_clock(wait), |idle| self.starvation.counted(idle))
+    }
+
+    /// How much of a limit ran out in the parts of `wait` that lie in the `spans`.
+    fn counted_in(&self, spans: &Spans, wait: Interval) -> Duration {
+        spans.within(wait).map(|part| self.starvation.counted(part)).sum()
+    }
+
+    fn is_overdue_by(
+        &self,
+        silence: &Silence,
+        clock: impl Fn(Interval) -> Duration,
+        unslewed: impl Fn(Interval) -> Duration,
+    ) -> bool {
         let counted = || silence.counted.within(silence.during);
-        let idle: Duration = counted().map(|part| self.idle.length_within(part)).sum();
+        let idle: Duration = counted().flat_map(|part| self.idle.within(part)).map(&unslewed).sum();
         let in_incidents: Duration = counted().map(|part| self.incidents.length_within(part)).sum();
         // A readiness check needs no driver, so its refusal stands whatever the drivers did.
         let was_refused_late = matches!(silence.what, What::Readiness { .. })
-            && silence.last_failure.is_some_and(|until| {
-                self.by_slowest_clock(Interval { until, ..silence.during }) > self.length
-            });
+            && silence
+                .last_failure
+                .is_some_and(|until| clock(Interval { until, ..silence.during }) > self.length);
         was_refused_late
-            || counted().map(|part| self.by_slowest_clock(part)).sum::<Duration>()
-                > self.length + idle.min(MAX_EXTENSION + in_incidents)
+            || counted().map(&clock).sum::<Duration>() > self.length + idle.min(MAX_EXTENSION + in_incidents)
     }
 
     /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing
     /// that such an interval lacks.
     fn proof(&self, silence: &Silence, window: &Window, overdue: &Nodes) -> Result<Interval, Doubt> {
-        let is_whole =
-            |part: &Interval| self.by_slowest_clock(*part) >= self.length + self.idle.length_within(*part);
+        let is_whole = |part: &Interval| {
+            self.by_slowest_clock(*part) >= self.length + self.counted_in(&self.idle, *part)
+        };
         let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
         let unwatched =
             if silence.is_served { Doubt::ServedLate(length(silence.during)) } else { Doubt::Unwatched };
@@ -162,7 +194,7 @@ impl<'a> Limit<'a> {
         // The shorter the interval, the less trouble on a host, or success of other keys, can overlap it.
         let candidates = probed.into_iter().flat_map(|part| {
             let (last, step) = (earlier(part.until, last_failure), (self.length / 4).max(MIN_STEP));
-            let ends = (0..).map(move |steps| part.from + self.length + step * steps);
+            let ends = (0..).map(move |steps| self.starvation.end_of(self.length + step * steps, part.from));
             let ends = ends.take_while(move |until| until.0 < last.0).chain([last]);
             ends.map(move |until| Interval { until, ..part })
         });
@@ -178,8 +210,11 @@ impl<'a> Limit<'a> {
     /// Whether the store's answers to other requests show that this subject's failures are no chance.
     fn is_singled_out(&self, silence: &Silence, window: &Window, during: Interval) -> bool {
         let (Some(ready), Some(controls)) = (window.ready, &self.controls) else { return true };
-        let wait =
-            ProbedWait { during, limit: self.length, probing: &self.probing.iter().map(|it| it.0).collect() };
+        let wait = ProbedWait {
+            during,
+            last_limit: self.starvation.last(self.length, during),
+            probing: &self.probing.iter().map(|it| it.0).collect(),
+        };
         match &silence.what {
             what if what.is_writes_at_a_node() => true,
             What::Key(subject) if subject.is_final => controls.singles_out_final(
@@ -244,7 +279,7 @@ impl<'a> Limit<'a> {
         }
         let others = self.served_beside(silence).filter(|(wait, _)| {
             wait.from.0 > ready.0
-                && length(*wait) <= self.length
+                && self.starvation.counted(*wait) <= self.length
                 && silence.during.until.since(wait.until) > MIN_STEP
         });
         let tries = others.clone().map(|(_, probes)| u64::from(probes.total)).filter(|&tries| tries > 0);
@@ -258,10 +293,10 @@ impl<'a> Limit<'a> {
     /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough
     /// in `wait` to show that the store had not recovered.
     fn was_probed(&self, silence: &Silence, wait: Interval) -> bool {
-        let late = Interval { from: wait.from + self.length / 2, ..wait };
+        let late = Interval { from: self.starvation.end_of(self.length / 2, wait.from), ..wait };
         (0..self.plan.role_counts().drivers).all(|slot| {
             let own = self.probing.iter().filter(|it| it.1 == slot && !self.was_cut_off(&silence.what, it.2));
-            own.map(|it| it.0).collect::<Spans>().length_within(late) >= self.length / 4
+            self.counted_in(&own.map(|it| it.0).collect(), late) >= self.length / 4
         })
     }
 

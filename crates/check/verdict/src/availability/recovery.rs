@@ -32,7 +32,7 @@ pub(super) fn recoveries(
     let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
     let services = &Services::new(facts, windows, answers);
     let relay_lags: Spans = relay_lags(facts).collect();
-    let slews = &Slews::of(facts);
+    let (slews, starvation) = (&Slews::of(facts), facts.starvation());
     let crashes = Vec::from_iter(facts.timeline().unaccounted().map(|exit| exit.during));
     let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
     let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
@@ -58,6 +58,9 @@ pub(super) fn recoveries(
                 Some(excuse) => Some(excuse.why.as_str()),
                 None if length(during) - relay_lags.length_within(during) <= limit => {
                     Some("an agent that relays the nodes' packets stood still")
+                }
+                None if starvation.touches(during) && starvation.counted(during) <= limit => {
+                    Some("a machine was starved of CPU time")
                 }
                 None => (!was_asked).then_some("the tester was not asking the store as its limit ended"),
             };

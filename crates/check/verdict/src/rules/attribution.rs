@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use history::{Anomaly, Interval, Model, NodeId, Time, count};
+use history::{Anomaly, Model, NodeId, Time, count};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
@@ -158,10 +158,9 @@ pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
 
 /// One whole limit with no excuse is enough for blame, so only the last of a longer wait matters.
 fn excuse_for_silence(facts: &Facts, excuses: &[Excuse], failure: &StoreFailure) -> Option<String> {
-    let Interval { from, until } = failure.during;
-    let spare = until.since(from).saturating_sub(facts.plan.store.ready.heal);
+    let last_limit = facts.starvation().last(facts.plan.store.ready.heal, failure.during);
     let nodes = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
-    let covers = |excuse: &&Excuse| excuse.covers_wait(&nodes, Interval { from: from + spare, until });
+    let covers = |excuse: &&Excuse| excuse.covers_wait(&nodes, last_limit);
     excuses.iter().find(covers).map(|excuse| excuse.why.clone())
 }
 

@@ -9,6 +9,7 @@ mod hangs;
 pub(crate) mod hidden_messages;
 pub(crate) mod masked_losses;
 mod restored;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::iter::once;
@@ -107,14 +108,17 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let segment = SegmentReport::of(facts, &invalid, availability::latency_sample(facts));
     let failed = listed(store_failures::reasons(&failures))
         .map(|why| simulation::reason_for_store_failure(facts, why));
-    // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
+    // A host's problem is no reason by itself. It follows the reasons that it may explain, and otherwise is only worth a note.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
-    let (causes, survived): (Vec<_>, Vec<_>) =
-        unhealthy.partition(|_| !invalid.is_empty() || !record.gaps.is_empty());
-    let of_cause =
-        if invalid.iter().all(Reason::is_shortfall) { Reason::shortfall } else { Reason::suspicion };
-    let invalid =
-        listed(causes).map(of_cause).chain(invalid).chain(facts.harm.iter().map(segments::cut_short));
+    let (causes, survived): (Vec<_>, Vec<_>) = unhealthy
+        .partition(|(cause, _)| !invalid.is_empty() || !record.gaps.is_empty() && !cause.is_transient());
+    let of_cause = match invalid.iter().all(Reason::is_shortfall) {
+        _ if invalid.is_empty() => Reason::incomplete,
+        true => Reason::shortfall,
+        false => Reason::suspicion,
+    };
+    let causes = listed(causes.into_iter().map(|(_, why)| why)).map(of_cause);
+    let invalid = invalid.into_iter().chain(causes).chain(facts.harm.iter().map(segments::cut_short));
     let unknown = unknown.into_iter().chain(store_failures::left_out(&timeline)).map(Reason::unknown);
     let reasons = Vec::from_iter(incomplete.chain(failed).chain(invalid).chain(unknown));
     let run_verdict = RunVerdict::reach(tally, reasons.clone())
@@ -128,7 +132,10 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     }
     result.failures = signatures::group(&result, &facts.plan.known_failures);
     result.only_lacks_coverage = result.run_verdict.has_only_shortfalls();
-    let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
+    let of_hosts = listed(survived.iter().map(|(_, problem)| format!("During the run, {problem}.")))
+        .chain(starvation::note(facts))
+        .chain(listed(checks.tried_again))
+        .chain(note);
     notes(facts, &result)
         .into_iter()
         .chain(crate::restores::note(facts, &analysis.counts))

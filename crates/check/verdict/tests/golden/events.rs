@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `ready`, `unready` | `Readiness` |
 //! | `incident KIND` | An incident of the tester |
+//! | `starved PERCENT [late=SECONDS]` | `Starved`, on the machine of the nodes |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
@@ -28,6 +29,7 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "exit" => return vec![exit(rest)],
         "check" => return vec![check(rest)],
         "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
+        "starved" => return vec![starved(rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
@@ -60,6 +62,16 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         _ => return vec![by_serde_name(name, rest)],
     };
     vec![RunEvent::Service(service)]
+}
+
+fn starved(text: &str) -> RunEvent {
+    let (share, late) = text.split_once(" late=").unwrap_or((text, "0"));
+    RunEvent::Health(HealthEvent::Starved {
+        machine: "m1".into(),
+        nodes: (0..3).map(NodeId).collect(),
+        share_percent: share.parse().unwrap(),
+        latest_wakeup: Duration::from_secs_f64(late.parse().unwrap()),
+    })
 }
 
 fn exit(text: &str) -> RunEvent {

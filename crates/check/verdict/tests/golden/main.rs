@@ -44,12 +44,12 @@ macro_rules! scripts {
 }
 
 scripts! {
-    checks: [commands, restores],
+    checks: [commands, restores, starvation],
     attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay,
+        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay, starvation,
     ],
 }
 

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | Free space, I/O errors and stalls of the host's file systems | [`Monitor`] |
 //! | Out-of-memory kills and available memory | [`Monitor`] |
-//! | How late threads get a processor | [`Monitor`] |
+//! | The CPU time that the host and other processes take | [`CpuMeter`] |
 //! | A node's own disk, its backing file and its log | The node's init |
 //! | The run's private network | Heartbeats between its endpoints, and beacons between its machines |
 //!
@@ -15,6 +15,7 @@
 
 mod counters;
 mod cpu;
+mod cpu_time;
 mod disk;
 mod image;
 mod memory;
@@ -23,6 +24,7 @@ mod problem;
 mod refusals;
 
 pub(crate) use counters::Counters;
+pub use cpu::{CpuMeter, CpuReport, StarvedSample};
 pub(crate) use disk::count_failed_syncs;
 pub(crate) use image::{ImageHealth, image_shortage, low_space};
 pub(crate) use memory::Memory;

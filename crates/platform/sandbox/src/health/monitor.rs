@@ -1,4 +1,4 @@
-//! Watches the host's file systems, memory and processors.
+//! Watches the host's file systems and memory.
 
 use std::io;
 use std::path::PathBuf;
@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::cpu::{self, Wakeups};
 use super::disk::{self, FileSystem};
 use super::memory::Memory;
 use super::{Problem, ProblemLog, Report};
@@ -45,22 +44,7 @@ impl Monitor {
         Ok(Monitor { sampler, probed: Mutex::new(now) })
     }
 
-    /// Also watches for a shortage of CPU time. That may excuse a store, and says nothing of whether the machine is fit.
-    pub fn with_cpu(self) -> io::Result<Monitor> {
-        let (sampler, mut wakeups) = (Arc::downgrade(&self.sampler), Wakeups::default());
-        thread::Builder::new().name("health-cpu".into()).spawn(move || {
-            loop {
-                let began = Instant::now();
-                thread::sleep(cpu::SLEEP);
-                let found = wakeups.note(began, began.elapsed());
-                let Some(sampler) = sampler.upgrade() else { return };
-                found.into_iter().for_each(|(problem, absent)| lock(&sampler).log.record(problem, absent));
-            }
-        })?;
-        Ok(self)
-    }
-
-    /// Every problem since the start. It writes to each file system first, so it waits for a stalled disk.
+    /// The problems since the start. It writes to each file system first, so it waits for a stalled disk.
     pub fn check(&self) -> Vec<Report> {
         let last_probe = std::mem::replace(&mut *lock(&self.probed), Instant::now());
         let folders: Vec<PathBuf> = lock(&self.sampler)

@@ -17,7 +17,10 @@ pub struct Report {
     pub seen_ago: Duration,
 }
 
-/// For each cause and node, a bounded number of occurrences, oldest first.
+/// The controller asks once a second, and keeps all that it is told.
+const OCCURRENCES_KEPT: usize = 32;
+
+/// For each cause and node, the latest occurrences, oldest first.
 #[derive(Default)]
 pub struct ProblemLog(BTreeMap<(Cause, Option<NodeId>), Vec<Entry>>);
 
@@ -50,11 +53,14 @@ impl ProblemLog {
 
     fn add(&mut self, new: Entry) {
         let entries = self.0.entry((new.problem.cause, new.problem.node)).or_default();
-        let index = entries.partition_point(|entry| entry.seen + Cause::MIN_GAP < new.absent);
-        match entries.get_mut(index.min(new.problem.cause.max_occurrences() - 1)) {
+        let has_passed =
+            |entry: &Entry| entry.problem.cause.is_transient() && entry.seen + Cause::MIN_GAP < new.absent;
+        let index = entries.partition_point(has_passed);
+        match entries.get_mut(index) {
             Some(entry) => entry.seen = entry.seen.max(new.seen),
             None => entries.push(new),
         }
+        entries.drain(..entries.len().saturating_sub(OCCURRENCES_KEPT));
     }
 }
 
@@ -62,19 +68,21 @@ impl ProblemLog {
 mod tests {
     use super::*;
 
-    fn occurrences(cause: Cause, seconds: impl Iterator<Item = u64>) -> usize {
+    /// How many are reported, and the seconds that the longest lasted.
+    fn occurrences(cause: Cause, seconds: impl Iterator<Item = u64>) -> (usize, u64) {
         let (mut log, start) = (ProblemLog::default(), Instant::now());
         for seen in seconds.map(|second| start + Duration::from_secs(second)) {
             log.add(Entry { problem: Problem::new(cause, ""), absent: seen, seen });
         }
-        log.reports().len()
+        let longest = log.0.values().flatten().map(|entry| entry.seen - entry.absent).max();
+        (log.reports().len(), longest.unwrap_or_default().as_secs())
     }
 
     #[test]
     fn a_transient_problem_that_returns_is_reported_apart() {
-        assert_eq!(occurrences(Cause::LowMemory, [2, 3, 41, 2, 42].into_iter()), 2);
-        assert_eq!(occurrences(Cause::LowMemory, 0..1000), 1);
-        assert_eq!(occurrences(Cause::LowMemory, (0..1000).step_by(10)), 32);
-        assert_eq!(occurrences(Cause::DiskFull, (0..1000).step_by(10)), 1);
+        assert_eq!(occurrences(Cause::LowMemory, [2, 3, 41, 2, 42].into_iter()), (2, 1));
+        assert_eq!(occurrences(Cause::LowMemory, 0..1000), (1, 999));
+        assert_eq!(occurrences(Cause::LowMemory, (0..1000).step_by(10)), (32, 0));
+        assert_eq!(occurrences(Cause::DiskFull, (0..1000).step_by(10)), (1, 990));
     }
 }

@@ -20,7 +20,7 @@ use coordination::{
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
-use sandbox::health::{Cause, Monitor, Problem, Report};
+use sandbox::health::{Cause, CpuMeter, CpuReport, Monitor, Problem, Report};
 use sandbox::{
     AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Peer, Program, Sandbox,
     SandboxSpec, Status, Traced,
@@ -80,6 +80,7 @@ pub struct HostedRun {
     log_indexer: Arc<SyncMutex<LogIndexer>>,
     time_sample: SyncMutex<Option<TimeSample>>,
     health: Arc<Monitor>,
+    cpu_meter: Arc<CpuMeter>,
     agent_cpu_before: Duration,
     /// The CPU time that each role had used in the run's earlier segments.
     earlier_cpu: BTreeMap<RoleName, Duration>,
@@ -129,7 +130,8 @@ impl HostedRun {
         };
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
-        let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?.with_cpu()?)).await?);
+        let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?)).await?);
+        let cpu_meter = Arc::new(blocking(|| Ok(CpuMeter::start()?)).await?);
         let is_on_fleet = matches!(config.folders, folder::Folders::Fleet(_));
         let has_begun = is_on_fleet && store.of_run(team, run).get(&Layout::KEY).await?.is_some();
         let (private, run_folder) = (config.clone(), folder.clone());
@@ -167,6 +169,7 @@ impl HostedRun {
             log_indexer,
             time_sample: SyncMutex::default(),
             health,
+            cpu_meter,
             agent_cpu_before,
             earlier_cpu: BTreeMap::new(),
             adapters_cpu: Arc::default(),
@@ -437,6 +440,11 @@ impl HostedRun {
         checked.await.or_else(|error| if self.is_evicted() { Ok(()) } else { Err(error) })?;
         // The sandbox is not locked meanwhile, or a stalled disk would block the run's removal.
         blocking(move || Ok(of_host.check())).await
+    }
+
+    pub async fn measure_cpu(&self, MeasureCpu(known): MeasureCpu) -> anyhow::Result<Option<CpuReport>> {
+        let meter = self.cpu_meter.clone();
+        blocking(move || Ok(Some(meter.report(known)))).await
     }
 
     pub async fn take_trace(&self, TakeTrace(node): TakeTrace) -> anyhow::Result<Vec<Traced>> {

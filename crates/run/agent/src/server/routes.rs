@@ -135,6 +135,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.take_trace(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.await_firing(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.check_health(request).await })
+        .for_hosted_run(|hosted_run, request| async move { hosted_run.measure_cpu(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.surviving_state(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.date_logs(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.save_disk(request).await })

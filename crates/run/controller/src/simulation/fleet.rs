@@ -322,7 +322,7 @@ impl Fleet {
                 let files = super::copies::list(&self.run_folder(index), folder);
                 to_value(if is_modelled { files } else { Vec::new() })?
             }
-            "Connect" | "Install" | "DateLogs" | "SaveDisk" | "KeepEvidence" => Value::Null,
+            "Connect" | "Install" | "DateLogs" | "MeasureCpu" | "SaveDisk" | "KeepEvidence" => Value::Null,
             "Renew" => {
                 if self.hosts()[index].has_lost_commit {
                     for role in at_once(self.store.values(&Role::ALL)) {

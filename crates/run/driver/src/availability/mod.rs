@@ -4,6 +4,7 @@ pub mod activity;
 pub mod control_key;
 pub mod last_retries;
 pub mod latency_probes;
+pub mod limit_clock;
 pub mod outstanding;
 pub mod owed;
 pub mod pause;

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::Host;
 use crate::availability::activity::Activity;
 use crate::availability::latency_probes::LatencyProbes;
+use crate::availability::limit_clock::LimitClock;
 use crate::availability::outstanding::Outstanding;
 use crate::availability::owed::OwedRequests;
 use crate::availability::pause::Pause;
@@ -68,6 +69,7 @@ pub struct WorkerContext {
     pub classifier: Classifier,
     pub owed: Mutex<OwedRequests>,
     pub waits: Mutex<Waits>,
+    pub limit_clock: Arc<LimitClock>,
     pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,

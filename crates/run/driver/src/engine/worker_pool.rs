@@ -24,6 +24,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeou
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Settings;
+use crate::availability::limit_clock::LimitClock;
 use crate::availability::waits::{FinalRequest, Outcome};
 use crate::engine::client_pool::Pool;
 use crate::engine::context::WorkerContext;
@@ -121,6 +122,10 @@ impl WorkerPool {
 
     pub fn final_reads_timeout(&self, plan: &plan::Plan) -> Duration {
         self.worker_context.final_reads_timeout(plan)
+    }
+
+    pub fn limit_clock(&self) -> Arc<LimitClock> {
+        self.worker_context.limit_clock.clone()
     }
 
     pub fn scoreboard(&self) -> &Scoreboard {

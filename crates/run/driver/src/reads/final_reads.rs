@@ -4,6 +4,7 @@
 //! in the record shows that all the others were answered, whichever driver or controller was lost meanwhile.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
@@ -13,6 +14,7 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use crate::availability::limit_clock::LimitClock;
 use crate::backlog::Backlog;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
@@ -35,6 +37,7 @@ pub struct FinalReads {
     windows: FxHashMap<NodeId, Window>,
     serves: Serves,
     timeout: Duration,
+    limit_clock: Arc<LimitClock>,
 }
 
 /// Limits the reads in flight at one node, as TCP's congestion window does. A node goes on serving the reads that have
@@ -78,6 +81,7 @@ impl FinalReads {
         keys: Vec<u64>,
         silent: BTreeSet<NodeId>,
         timeout: Duration,
+        limit_clock: Arc<LimitClock>,
         plan: &Plan,
         lanes: &Lanes,
     ) -> FinalReads {
@@ -97,6 +101,7 @@ impl FinalReads {
             windows: FxHashMap::default(),
             serves,
             timeout,
+            limit_clock,
         }
     }
 
@@ -161,7 +166,11 @@ impl Source for FinalReads {
         } else {
             reading.unasked.push_back(node);
             reading.has_failed = true;
-            if self.unanswered_since.get(&node).is_some_and(|&since| now - since > self.timeout) {
+            if self
+                .unanswered_since
+                .get(&node)
+                .is_some_and(|&since| self.limit_clock.has_run_out(self.timeout, since, now))
+            {
                 self.silent.insert(node);
             }
         }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::availability::activity::{RecentActivity, placing};
 use crate::engine::context::WorkerContext;
 use crate::{
-    Begin, Burst, Pacing, Prepare, Prepared, Progress, Settings, Shares, Stop, Suspend, Undelivered,
+    Begin, Burst, Pacing, Prepare, Prepared, Progress, Settings, Shares, Starved, Stop, Suspend, Undelivered,
 };
 
 use super::Driver;
@@ -111,6 +111,14 @@ impl Driver {
         }
         pause.set(is_paused, Instant::now());
         self.paced.notify_one();
+        Ok(())
+    }
+
+    pub(super) async fn hear_of_starvation(self: Arc<Self>, Starved(news): Starved) -> anyhow::Result<()> {
+        let WorkerContext { follower, limit_clock, .. } = &*self.worker_context;
+        if follower.is_fresh() {
+            limit_clock.hear(news, follower.now().middle());
+        }
         Ok(())
     }
 

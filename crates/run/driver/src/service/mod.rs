@@ -121,6 +121,7 @@ async fn serve_as_given(
         .on(Driver::prepare)
         .on(Driver::begin)
         .on(Driver::pace)
+        .on(Driver::hear_of_starvation)
         .on(Driver::burst)
         .on(Driver::take_share)
         .on(Driver::suspend)
@@ -250,6 +251,7 @@ impl Driver {
             Box::new(move |failure| replies.note_failure(failure))
         });
         let (objectives, workers) = (plan.store.objectives, numbers.clone().count());
+        let waits = Waits::new(plan, Instant::now());
         let worker_context = Arc::new(WorkerContext {
             adapter,
             host: host.clone(),
@@ -286,7 +288,8 @@ impl Driver {
             served: RecentSuccesses::of(plan).into(),
             classifier: Classifier::of(&plan.workload),
             owed: OwedRequests::new(plan).into(),
-            waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
+            limit_clock: waits.limit_clock.clone(),
+            waits: parking_lot::Mutex::new(waits),
             pause: Pause::default(),
             awaiting_store: WaitTime::default(),
             flushing: Default::default(),

@@ -186,8 +186,9 @@ impl Workload for Values {
         silent: BTreeSet<NodeId>,
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let SingleKey { settings, worker_pool, .. } = &mut self.0;
-        let timeout = worker_pool.final_reads_timeout(&settings.plan);
-        let mut reads = FinalReads::new(keys, silent, timeout, &settings.plan, worker_pool.survey().await);
+        let (timeout, clock) = (worker_pool.final_reads_timeout(&settings.plan), worker_pool.limit_clock());
+        let mut reads =
+            FinalReads::new(keys, silent, timeout, clock, &settings.plan, worker_pool.survey().await);
         worker_pool.run(&mut reads).await?;
         Ok(reads.into_silent())
     }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use history::{Interval, Time};
 use plan::Check;
 use results::event_log::{CheckEnding, CheckEvent, CheckStart, LogError, RunEvent};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::executor::Executor;
 use crate::stalls::Stalls;
@@ -34,6 +34,7 @@ impl Executor {
 
     async fn run_until_settled(&self, name: &str, check: &Check) {
         let (mut failing_since, mut stalled_runs, mut runs_with_an_exit) = (None, 0, 0);
+        let mut urgent = None;
         let (during, event) = loop {
             let starts = self.failures.has_recovered().then(|| self.failures.starts());
             let (during, event) = match self.run_once(name, check).await {
@@ -57,10 +58,21 @@ impl Executor {
                     (failing_since, runs_with_an_exit) = (None, runs_with_an_exit + 1)
                 }
                 ending if ending.is_failure() => {
-                    if during.from.since(*failing_since.get_or_insert(during.from)) >= check.settle {
-                        break (during, event);
+                    let failing = Interval { from: *failing_since.get_or_insert(during.from), ..during };
+                    urgent.get_or_insert_with(|| self.starvation.urgency.clone());
+                    if during.from.since(failing.from) >= check.settle {
+                        self.await_news_of_starvation(failing.from).await;
                     }
-                    sleep(check.settle / RETRIES).await;
+                    let needed = {
+                        let (clock, until) = (self.starvation.clock.lock(), during.from);
+                        let needed =
+                            verdict::time_to_fail(&self.plan, check, ending, clock.starvation(), failing);
+                        if clock.counted(Interval { until, ..failing }) >= needed {
+                            break (during, event);
+                        }
+                        needed
+                    };
+                    sleep(needed / RETRIES).await;
                 }
                 _ => break (during, event),
             }
@@ -105,11 +117,12 @@ impl Executor {
         self.windows.await_durable().await?;
         run.from = self.cluster.now().earliest;
         (run.event.ending, run.event.output, run.event.was_stalled) = Stalls::during(async |stalls| {
-            let (ending, output) = match timeout(check.timeout, self.cluster.run_check(name, id)).await {
-                Ok(Ok((code, output))) => (CheckEnding::Exited(code), output),
-                Ok(Err(error)) => (CheckEnding::NotLaunched, format!("{error:#}")),
-                Err(_) => (CheckEnding::TimedOut, String::new()),
-            };
+            let (ending, output) =
+                match self.within_limit(check.timeout, self.cluster.run_check(name, id)).await {
+                    Some(Ok((code, output))) => (CheckEnding::Exited(code), output),
+                    Some(Err(error)) => (CheckEnding::NotLaunched, format!("{error:#}")),
+                    None => (CheckEnding::TimedOut, String::new()),
+                };
             let was_stalled = !stalls.total().is_zero() || self.relay_lags.any_since(run.from);
             match ending {
                 CheckEnding::PASSED => (ending, String::new(), was_stalled),

@@ -3,7 +3,7 @@
 //! As in a recovery window, a node whose disk has failed is restarted first, and otherwise the cluster's health is logged.
 
 use anyhow::Result;
-use history::Time;
+use history::{Interval, Time};
 use sandbox::Condition;
 
 use crate::cluster::evidence_at;
@@ -30,8 +30,11 @@ impl Executor {
         let undisturbed = incidents.iter().map(|incident| incident.at).fold(Time(i64::MIN), later);
         let watched = self.log_watched_since(undisturbed).await;
         self.windows.flush().await;
+        let counted = |it: Interval| {
+            self.starvation.clock.lock().counted(Interval { from: later(since, it.from), ..it })
+        };
         Ok(match watched {
-            Some(watched) if watched.until.since(later(since, watched.from)) >= limit => Examined::Watched,
+            Some(watched) if counted(watched) >= limit => Examined::Watched,
             _ => Examined::Unwatched,
         })
     }

@@ -60,6 +60,7 @@ impl Executor {
             self.plan.store.ready.heal,
             since,
             Health { watched, probed, last_absence: self.traffic.last_absence() },
+            &self.starvation.clock.lock(),
         )
     }
 
@@ -110,7 +111,7 @@ impl Executor {
         let limit = self.plan.store.ready.heal;
         let left = |part: Duration| part.saturating_sub(self.cluster.now().latest.since(since));
         let under_load = async {
-            match self.check_ready_for(left(limit)).await {
+            match self.check_ready_until(limit, since, left(limit)).await {
                 Ok(ready) => ready,
                 Err(_) => pending().await,
             }
@@ -144,6 +145,20 @@ impl Executor {
         self.noting_held_checks(Box::pin(ready)).await
     }
 
+    /// Checks for the time that is `left` of a `limit` that began at `since`, and for longer if a machine is starved.
+    pub(crate) async fn check_ready_until(
+        &self,
+        limit: Duration,
+        since: Time,
+        left: Duration,
+    ) -> Result<Evidence> {
+        let mut ready = self.check_ready_for(left).await;
+        while ready.is_err() && self.is_prolonged(limit, since) {
+            ready = self.check_ready_for(limit).await;
+        }
+        ready
+    }
+
     /// If a `recovery` that began at `since` has failed, asks once more and logs the outcome. Returns whether the store
     /// itself is still not ready, with no fault left.
     pub(crate) async fn log_if_unready(&self, since: Time, recovery: &Evidence) -> bool {
@@ -175,7 +190,7 @@ impl Executor {
     async fn last_attempt(&self) -> Result<()> {
         let wait = LAST_ATTEMPT_TIMEOUT.max(adapters::hang_detection_time(&self.plan));
         let mut check = self.cluster.ready();
-        if let Ok(answer) = timeout(wait, &mut check).await {
+        if let Some(answer) = self.within_limit(wait, &mut check).await {
             return answer;
         }
         match timeout(self.plan.store.ready.heal.saturating_sub(wait), check).await {

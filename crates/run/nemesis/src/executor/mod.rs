@@ -6,6 +6,7 @@ mod operations;
 mod relay_lags;
 mod running;
 mod shared_folder;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,6 +51,7 @@ use crate::windows::Windows;
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
     pub relay_lags: RelayLags,
+    pub starvation: starvation::HeardStarvation,
     pub traffic: Traffic,
     pub given_up: SetOnce<String>,
     /// Set with `given_up`, if an incident was the cause.
@@ -145,6 +147,7 @@ impl Executor {
             plan,
             store,
             relay_lags: RelayLags::default(),
+            starvation: Default::default(),
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
             passed_checks: Mutex::default(),
@@ -199,7 +202,10 @@ impl Executor {
 
     pub async fn await_ready_within(&self, limit: Duration) -> Evidence {
         let ready = async {
-            self.check_ready_for(limit).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+            let since = self.cluster.now().latest;
+            self.check_ready_until(limit, since, limit)
+                .await
+                .unwrap_or_else(|error| Executor::unready(limit, &error))
         };
         Box::pin(self.noting_held_checks(ready)).await
     }

@@ -17,6 +17,7 @@ mod stretch;
 mod tests;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
@@ -32,6 +33,7 @@ pub use self::final_requests::FinalRequest;
 pub use self::reports::{MIN_STALL, Report, State};
 pub use self::retries::Due;
 use self::stretch::Stretch;
+use crate::availability::limit_clock::LimitClock;
 use crate::bounded::push_within;
 use crate::engine::job::Retries;
 
@@ -90,6 +92,7 @@ pub enum Outcome {
 pub struct Waits {
     /// `store.ready.heal`.
     limit: Duration,
+    pub limit_clock: Arc<LimitClock>,
     longest_lull: Duration,
     /// The oldest first.
     waits: Vec<Wait>,
@@ -188,6 +191,7 @@ impl Waits {
     pub fn new(plan: &Plan, now: Instant) -> Waits {
         Waits {
             limit: plan.store.ready.heal,
+            limit_clock: Arc::default(),
             longest_lull: plan.longest_lull(),
             waits: Vec::new(),
             reports: Vec::new(),
@@ -351,7 +355,9 @@ impl Waits {
     /// Whether some wait of this `kind` has yet to last for a whole limit in which the driver was sending.
     pub fn has_time_left(&self, kind: Kind, now: Instant) -> bool {
         let allowed = |wait: &Wait| self.limit + self.limit / 16 + (self.stalled - wait.stalled_before);
-        self.waits.iter().any(|wait| wait.subject.kind == kind && now - wait.since < allowed(wait))
+        self.waits.iter().any(|wait| {
+            wait.subject.kind == kind && !self.limit_clock.has_run_out(allowed(wait), wait.since, now)
+        })
     }
 
     /// Whether the requests from now on are sent with the load out of the way.

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use results::obligations::Obligation;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::inspections::{Convergence, decide_suspects, inspect_if_due};
@@ -282,8 +282,15 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             (CancellationToken::new(), self.shared.worker_context.final_reads_timeout(&self.settings.plan));
         let progress = Arc::new(Notify::new());
         let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
+        let clock = self.shared.worker_context.limit_clock.clone();
         let give_up = async {
-            while timeout(limit, progress.notified()).await.is_ok() {}
+            loop {
+                tokio::select! {
+                    biased;
+                    () = progress.notified() => {}
+                    () = clock.sleep(limit) => break,
+                }
+            }
             over.cancel();
             std::future::pending().await
         };
