@@ -17,7 +17,7 @@ use results::obligations::Obligation;
 use serde_json::Value as Json;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::inspections::{Convergence, decide_suspects, inherit, inspect_if_due, suspects};
@@ -300,8 +300,15 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             (CancellationToken::new(), self.shared.worker_context.final_reads_timeout(&self.settings.plan));
         let progress = Arc::new(Notify::new());
         let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
+        let clock = self.shared.worker_context.limit_clock.clone();
         let give_up = async {
-            while timeout(limit, progress.notified()).await.is_ok() {}
+            loop {
+                tokio::select! {
+                    biased;
+                    () = progress.notified() => {}
+                    () = clock.sleep(limit) => break,
+                }
+            }
             over.cancel();
             std::future::pending().await
         };
