@@ -6,6 +6,7 @@ mod operations;
 mod relay_lags;
 mod running;
 mod shared_folder;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::retries::retry_for;
+use crate::starved_attempts::StarvedAttempts;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::evidence::EvidenceKeeper;
 use crate::supervise::failed_checks::FailedChecks;
@@ -50,6 +52,7 @@ use crate::windows::Windows;
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
     pub relay_lags: RelayLags,
+    pub starvation: starvation::HeardStarvation,
     pub traffic: Traffic,
     pub given_up: SetOnce<String>,
     /// Set with `given_up`, if an incident was the cause.
@@ -83,6 +86,7 @@ pub(crate) struct Executor {
     pub suspension: Suspension,
     pub bursts: Bursts,
     pub idleness: Idleness,
+    pub starved_attempts: StarvedAttempts,
     pub finishing: CancellationToken,
 }
 
@@ -141,10 +145,12 @@ impl Executor {
             evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
             idleness: Idleness::default(),
+            starved_attempts: StarvedAttempts::default(),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,
             relay_lags: RelayLags::default(),
+            starvation: Default::default(),
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
             passed_checks: Mutex::default(),
@@ -199,7 +205,10 @@ impl Executor {
 
     pub async fn await_ready_within(&self, limit: Duration) -> Evidence {
         let ready = async {
-            self.check_ready_for(limit).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+            let since = self.cluster.now().latest;
+            self.check_ready_until(limit, since, limit)
+                .await
+                .unwrap_or_else(|error| Executor::unready(limit, &error))
         };
         Box::pin(self.noting_held_checks(ready)).await
     }
