@@ -5,6 +5,7 @@
 
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::Range;
 use core::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -191,6 +192,18 @@ impl<S: Storage, N: Node> Disk<S, N> {
         handle: Handle,
         reply: N::Reply,
     ) -> Option<Duration> {
+        self.sync_range(operation, ino, 0..u64::MAX, handle, reply)
+    }
+
+    /// As [`sync`](Self::sync), for only the pages that hold these `offsets`. `msync` and `O_DSYNC` promise no more.
+    pub fn sync_range(
+        &mut self,
+        operation: Operation,
+        ino: Ino,
+        offsets: Range<u64>,
+        handle: Handle,
+        reply: N::Reply,
+    ) -> Option<Duration> {
         if let Err(errno) = self.begin(&operation) {
             self.node.reply(reply, Err(errno));
             return None;
@@ -201,7 +214,8 @@ impl<S: Storage, N: Node> Disk<S, N> {
             (waits && !self.fs.is_clean(ino)).then(|| self.random.random_range(least..=most.max(least)));
         let extra = self.faults.slow_down(&operation, self.node.now());
         let latency = usual.unwrap_or_default().saturating_add(extra.unwrap_or_default()).min(FOREVER);
-        let (begun, due, is_slowed) = (self.fs.begin_sync(ino), self.node.now() + latency, extra.is_some());
+        let begun = self.fs.begin_sync(ino).of_range(offsets);
+        let (due, is_slowed) = (self.node.now() + latency, extra.is_some());
         let sync = HeldSync { operation, begun, handle, due, is_slowed, reply };
         if latency.is_zero() {
             self.finish(sync)
@@ -285,6 +299,14 @@ impl<S: Storage, N: Node> Disk<S, N> {
         self.node.notice(Notice::PowerCut);
         self.has_power = false;
         self.expedite(Some(SlowedSyncs::Abandon));
+    }
+
+    /// Ends the syncs in flight, which save nothing. For a node that has last writes to make before it
+    /// [cuts the power](Self::cut_power), since [expediting](Self::expedite) those would complete the syncs.
+    pub fn abandon_syncs(&mut self) {
+        let had_power = core::mem::replace(&mut self.has_power, false);
+        self.expedite(Some(SlowedSyncs::Abandon));
+        self.has_power = had_power;
     }
 
     /// See [`FileSystem::lose_power`].

@@ -27,6 +27,8 @@ pub struct Contents {
     failed_until: Option<Seq>,
     /// Pages that Linux would consider clean although their sync failed, each with what the disk has instead.
     unsaved: BTreeMap<u64, Vec<u8>>,
+    /// The changes up to this one may have left the page cache for the drive's.
+    pub(super) sent_until: Seq,
 }
 
 pub struct Change {
@@ -157,6 +159,49 @@ impl Contents {
             }
         }
         saved
+    }
+
+    /// As [`save`](Self::save), but a write to other pages stays pending. Changes of size are saved in order, so one that
+    /// these pages need takes all earlier changes along.
+    pub fn save_pages(
+        &mut self,
+        image: &mut Image<impl Storage>,
+        until: Seq,
+        pages: Range<u64>,
+    ) -> Vec<Change> {
+        let bytes = pages.start * BLOCK..pages.end.saturating_mul(BLOCK);
+        if bytes == (0..u64::MAX) || self.failed_until.is_some() {
+            return self.save(image, until);
+        }
+        let is_wanted = |range: &Range<u64>| range.start < bytes.end && bytes.start < range.end;
+        let size_before = |index: usize| self.pending.get(index).map_or(self.size, |change| change.old_size);
+        let (mut prefix, mut durable_size) = (self.sent_until.min(until), size_before(0));
+        for (index, change) in self.pending.iter().enumerate().take_while(|(_, it)| it.seq <= until) {
+            if change.range().is_none_or(|range| is_wanted(&range) && range.end > durable_size) {
+                (prefix, durable_size) = (prefix.max(change.seq), size_before(index + 1));
+            }
+        }
+        let mut saved = self.save(image, prefix);
+        for change in core::mem::take(&mut self.pending) {
+            match &change.undo {
+                Undo::Write(old) if change.seq <= until && is_wanted(&old.range) => {
+                    let part = |range| Change { undo: Undo::Write(old.part(range)), ..change };
+                    let inner = old.range.start.max(bytes.start)..old.range.end.min(bytes.end);
+                    let outer = [old.range.start..inner.start, inner.end..old.range.end];
+                    self.pending.extend(outer.into_iter().filter(|range| !range.is_empty()).map(part));
+                    saved.push(part(inner));
+                }
+                _ => self.pending.push_back(change),
+            }
+        }
+        saved
+    }
+
+    /// The pages that a failed sync may have left unsaved until they are written again.
+    pub fn failed_pages(&self) -> BTreeSet<u64> {
+        let failed = self.pending.iter().take_while(|change| Some(change.seq) <= self.failed_until);
+        let written = failed.filter_map(Change::range).flat_map(|range| pages(&range));
+        written.chain(self.unsaved.keys().copied()).collect()
     }
 
     /// Returns whether the sync had anything to save.
@@ -328,10 +373,7 @@ impl Contents {
     }
 
     fn old_bytes(&self, image: &Image<impl Storage>, range: Range<u64>) -> OldBytes {
-        let mut bytes = self.read(image, range.clone());
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
-        bytes.shrink_to_fit();
-        OldBytes { range, bytes }
+        OldBytes::new(range.clone(), self.read(image, range))
     }
 
     /// Skips holes, so the caller must have allocated whatever is not to be zeros.
@@ -364,6 +406,16 @@ impl Change {
 }
 
 impl OldBytes {
+    fn new(range: Range<u64>, mut bytes: Vec<u8>) -> OldBytes {
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        bytes.shrink_to_fit();
+        OldBytes { range, bytes }
+    }
+
+    fn part(&self, range: Range<u64>) -> OldBytes {
+        OldBytes::new(range.clone(), self.get(range))
+    }
+
     pub fn get(&self, part: Range<u64>) -> Vec<u8> {
         let part = within(&part, self.range.start);
         let mut bytes =

@@ -5,9 +5,10 @@ use alloc::format;
 use alloc::string::String;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 use core::time::Duration;
 
-use super::contents::{Change, Undo};
+use super::contents::{Change, Undo, pages};
 use super::loss::Loss;
 use super::names::{self, NameChange};
 use super::{FileSystem, Ino, ROOT, Seq};
@@ -28,6 +29,14 @@ pub struct BegunSync {
     pub until: Seq,
     /// The inodes whose names the sync saves, wherever those names are.
     named: Vec<Ino>,
+    pages: Range<u64>,
+}
+
+impl BegunSync {
+    /// Leaves out the file's pages that hold none of these `offsets`.
+    pub fn of_range(self, offsets: Range<u64>) -> BegunSync {
+        BegunSync { pages: pages(&offsets), ..self }
+    }
 }
 
 impl<S: Storage> FileSystem<S> {
@@ -44,12 +53,13 @@ impl<S: Storage> FileSystem<S> {
     /// Notes what a sync of the file or directory is to save, if it begins now.
     pub fn begin_sync(&self, ino: Ino) -> BegunSync {
         let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
-        BegunSync { ino, until: self.last_seq, named }
+        BegunSync { ino, until: self.last_seq, named, pages: pages(&(0..u64::MAX)) }
     }
 
     /// Saves what the sync has promised, and no change that was made after it began.
-    pub fn finish_sync(&mut self, BegunSync { ino, until, named }: BegunSync) {
-        let saved = self.save_data(ino, until);
+    pub fn finish_sync(&mut self, BegunSync { ino, until, named, pages }: BegunSync) {
+        let contents = self.inodes.get_mut(&ino).map(|inode| &mut inode.contents);
+        let saved = contents.map_or(Vec::new(), |it| it.save_pages(&mut self.image, until, pages));
         self.synced_writes.note(ino, saved);
         self.commit(until);
         let is_journal = self.model == Persistence::Journal;
@@ -60,13 +70,15 @@ impl<S: Storage> FileSystem<S> {
 
     /// Saves no name, whatever the model.
     pub fn sync_data(&mut self, ino: Ino, until: Seq) {
-        if !self.save_data(ino, until).is_empty() {
+        let inode = self.inodes.get_mut(&ino);
+        if inode.is_some_and(|inode| !inode.contents.save(&mut self.image, until).is_empty()) {
             self.synced_writes.forget(ino);
         }
     }
 
-    fn save_data(&mut self, ino: Ino, until: Seq) -> Vec<Change> {
-        self.inodes.get_mut(&ino).map_or(Vec::new(), |inode| inode.contents.save(&mut self.image, until))
+    /// Notes that the file's writes so far may be in the drive's cache, which a sync of any range flushes.
+    pub fn note_sent_to_drive(&mut self, ino: Ino) {
+        self.inode_mut(ino).contents.sent_until = self.last_seq;
     }
 
     pub fn sync_all(&mut self, until: Seq) {

@@ -108,6 +108,11 @@ impl<S: Storage> FileSystem<S> {
         &self.inodes[&ino]
     }
 
+    /// Whether the inode still has a name or a holder.
+    pub fn contains(&self, ino: Ino) -> bool {
+        self.inodes.contains_key(&ino)
+    }
+
     /// The total number of inodes, and how many are free.
     pub fn inode_counts(&self) -> (u64, u64) {
         let total = self.image.capacity() / BLOCKS_PER_INODE;

@@ -405,3 +405,30 @@ fn the_default_disk_tears_the_first_unsynced_write_and_keeps_none_whole() {
     let found = outcomes(Survival::Fragment, |fs, ino| (0..2).for_each(|_| append(fs, ino)));
     assert_eq!(Vec::from_iter(found.iter().map(|bytes| bytes.len() - 2 * BLOCK as usize)), [0, 512, 1024]);
 }
+
+#[test]
+fn a_sync_of_a_range_saves_its_pages_and_leaves_others_to_be_lost() {
+    let mut losses = 0;
+    for (seed, model) in (0..3000).zip(MODELS.into_iter().cycle()) {
+        let ((mut fs, top), mut random) = (new(model), ChaCha8Rng::seed_from_u64(seed));
+        let (file, mut twin) = (make(&mut fs, top, "file", Kind::File), vec![1; LONGEST as usize]);
+        fs.write(file, 0, &twin).unwrap();
+        fs.sync_all(fs.last_seq());
+        let mut synced = 0..0;
+        for _ in 0..random.random_range(1..4) {
+            (0..random.random_range(1..5))
+                .for_each(|_| change_at_random(&mut fs, file, &mut twin, &mut random));
+            let page = random.random_range(0..4) * BLOCK;
+            fs.finish_sync(fs.begin_sync(file).of_range(page + 7..page + 9));
+            synced = page as usize..(page + BLOCK) as usize;
+        }
+        assert_eq!(contents(&fs, file), twin);
+        fs.lose_power(seed);
+        let left = contents(&fs, file);
+        let page_of =
+            |bytes: &[u8]| Vec::from_iter(synced.clone().map(|at| bytes.get(at).copied().unwrap_or(0)));
+        assert!(page_of(&left) == page_of(&twin), "seed {seed}");
+        losses += u32::from(left != twin);
+    }
+    assert!(losses > 1000, "{losses}");
+}
