@@ -7,6 +7,7 @@ use sim_loader::PAGE;
 
 use crate::Kernel;
 use crate::clock::{Nanos, SECOND};
+use crate::fs::Inode;
 
 /// Linux transfers no more in one call.
 pub const MAX_TRANSFER: u64 = 0x7fff_f000;
@@ -80,15 +81,21 @@ pub struct Buffers {
     pieces: Vec<(u64, u64)>,
     /// What is written in place of the guest's memory, for `sendfile`.
     own: Option<Vec<u8>>,
+    /// The file and the offset that those bytes are from, if it can change.
+    pub origin: Option<(Inode, u64)>,
 }
 
 impl Buffers {
     pub fn one(address: u64, length: u64) -> Buffers {
-        Buffers { pieces: vec![(address, length.min(MAX_TRANSFER))], own: None }
+        Buffers { pieces: vec![(address, length.min(MAX_TRANSFER))], own: None, origin: None }
     }
 
-    pub fn of_bytes(bytes: Vec<u8>) -> Buffers {
-        Buffers { pieces: vec![(0, bytes.len() as u64)], own: Some(bytes) }
+    pub fn of_file(bytes: Vec<u8>, origin: Option<(Inode, u64)>) -> Buffers {
+        Buffers { pieces: vec![(0, bytes.len() as u64)], own: Some(bytes), origin }
+    }
+
+    pub fn are_aligned_to(&self, bytes: u64) -> bool {
+        self.pieces.iter().all(|&(address, length)| length == 0 || (address | length).is_multiple_of(bytes))
     }
 
     pub fn length(&self) -> usize {
@@ -126,7 +133,10 @@ impl Kernel {
     }
 
     pub(crate) fn write_bytes(&mut self, address: u64, bytes: &[u8]) -> Outcome<()> {
-        ensure(self.host.write_memory(address, bytes), EFAULT)?;
+        if !self.host.write_memory(address, bytes) {
+            self.admit_stores(address..address.saturating_add(bytes.len() as u64))?;
+            ensure(self.host.write_memory(address, bytes), EFAULT)?;
+        }
         if !self.debugging.call_probes.is_empty() {
             self.keep_shadows(address, bytes.len());
         }
@@ -188,7 +198,11 @@ impl Kernel {
             let [base, length] = self.read_words(address.wrapping_add(16 * index))?;
             ensure(length as i64 >= 0, EINVAL).map(|()| (base, length.min(MAX_TRANSFER)))
         };
-        (0..count).map(buffer).collect::<Outcome<_>>().map(|pieces| Buffers { pieces, own: None })
+        (0..count).map(buffer).collect::<Outcome<_>>().map(|pieces| Buffers {
+            pieces,
+            own: None,
+            origin: None,
+        })
     }
 
     /// Refuses a large transfer with a wild address before any memory is spent on it.

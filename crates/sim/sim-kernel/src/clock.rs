@@ -21,6 +21,8 @@ pub fn nanos(duration: Duration) -> Nanos {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clock {
     Monotonic,
+    /// The time since the boot, whose rate no fault changes.
+    Raw,
     Wall,
 }
 
@@ -37,17 +39,21 @@ pub struct Clocks {
     wall_ahead: i64,
     /// What is added to the drifting time to give the monotonic clock.
     monotonic_origin: i64,
+    /// What is added to true time to give the raw clock.
+    raw_origin: i64,
     drift: Drift,
 }
 
 impl Clocks {
     pub fn new(start_time: Nanos, uptime: Nanos) -> Clocks {
-        Clocks { start_time, wall_ahead: 0, monotonic_origin: uptime as i64, drift: Drift::default() }
+        let (monotonic_origin, raw_origin) = (uptime as i64, uptime as i64);
+        Clocks { start_time, wall_ahead: 0, monotonic_origin, raw_origin, drift: Drift::default() }
     }
 
     pub fn read(&self, clock: Clock, now: Nanos) -> Nanos {
         match clock {
             Clock::Wall => self.wall_origin() + now,
+            Clock::Raw => now.saturating_add_signed(self.raw_origin),
             Clock::Monotonic => self.drift.reading(now as i64).saturating_add(self.monotonic_origin) as Nanos,
         }
     }
@@ -70,6 +76,7 @@ impl Clocks {
     pub fn true_time(&self, Deadline { clock, time }: Deadline) -> Nanos {
         let time = match clock {
             Clock::Wall => time.saturating_sub(self.wall_origin()),
+            Clock::Raw => time.saturating_add_signed(-self.raw_origin),
             Clock::Monotonic if time >= NEVER => NEVER,
             Clock::Monotonic => self.drift.reaches(time as i64 - self.monotonic_origin) as Nanos,
         };
@@ -87,6 +94,7 @@ impl Clocks {
     /// Steps the monotonic clock, which only a node with no process may see.
     pub fn reboot(&mut self, now: Nanos, uptime: Nanos) {
         self.monotonic_origin = uptime as i64 - self.drift.reading(now as i64);
+        self.raw_origin = uptime as i64 - now as i64;
     }
 
     fn wall_origin(&self) -> Nanos {

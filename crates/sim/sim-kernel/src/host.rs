@@ -56,6 +56,10 @@ pub enum Source<'a> {
     SharedPages {
         offset: u64,
     },
+    /// The shared pages, of which the process gets its own copy when it stores to one.
+    CopyOnWrite {
+        offset: u64,
+    },
 }
 
 /// All that guests learn of a real file. Its owner, times and inode number would differ between machines.

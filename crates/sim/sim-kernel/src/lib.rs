@@ -29,6 +29,7 @@ mod process;
 mod quick_clock;
 mod random;
 mod schedule;
+mod server;
 mod stalls;
 mod table;
 mod timers;

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use rand::Rng;
-use sim_protocol::{Event, Exit, NodeIndex, NodeSpec, NodeState};
+use sim_protocol::{Exit, NodeIndex, NodeSpec, NodeState};
 
 use crate::Kernel;
 use crate::clock::{Clocks, Nanos, SECOND, nanos};
@@ -13,6 +13,7 @@ use crate::files::FileId;
 use crate::fs::{Locks, UnreadDamage, Volumes};
 use crate::net::Ports;
 use crate::process::Pid;
+use crate::server::Server;
 use crate::stalls::NodeStalls;
 
 /// No real machine starts a store at an uptime of 0, so a store may rightly take 0 for long ago.
@@ -32,8 +33,7 @@ pub struct Node {
     pub is_log_watched: bool,
     pub is_off: bool,
     pub boot_id: u128,
-    /// The live process that was the last to begin to listen on the store's port.
-    pub server: Option<Pid>,
+    pub server: Server,
     pub unread_damage: UnreadDamage,
     pub stalls: NodeStalls,
 }
@@ -91,7 +91,7 @@ impl Kernel {
             is_log_watched: false,
             is_off: false,
             boot_id: random.random(),
-            server: None,
+            server: Server::default(),
             unread_damage: UnreadDamage::default(),
             stalls: NodeStalls::default(),
             spec,
@@ -120,15 +120,6 @@ impl Kernel {
         node.clocks.reboot(self.now, random.random_range(UPTIME_AT_BOOT));
         node.boot_id = random.random();
         self.empty_memory(index);
-    }
-
-    /// The current process has begun to listen on the port, or on any if that is `None`.
-    pub(crate) fn note_listener(&mut self, port: Option<u16>) {
-        let (pid, node) = (self.current.process, self.node_mut());
-        if port.is_some() && port == node.spec.port && node.server.replace(pid) != Some(pid) {
-            let (guest, started_at) = (self.process().guest, Duration::from_nanos(self.process().started_at));
-            self.emit(Event::NewServer { guest, started_at });
-        }
     }
 
     pub(crate) fn inspect(&self, index: NodeIndex) -> NodeState {

@@ -167,6 +167,8 @@ impl Kernel {
         if self.attend_to_disk(self.current.node) {
             return false;
         }
+        let outcome = self.update_guards();
+        self.end_if_failed("mprotect", outcome);
         if let Some(program) = self.space_mut().unloaded.take() {
             let outcome = self.load(*program);
             self.end_if_failed("execve", outcome);

@@ -10,6 +10,7 @@ use crate::context::{FIXED_FLAGS, R11, RAX, RBX, RCX, RDX, USER_FLAGS};
 use crate::{Kernel, cpu};
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+const SEGV_ACCERR: i32 = 2;
 const CARRY_FLAG: u64 = 1;
 const ARITHMETIC_FLAGS: u64 = 0x8d5;
 /// A spinning thread sleeps for 1 µs, and twice as long each further time, up to 2 to this power.
@@ -69,6 +70,7 @@ impl Kernel {
     pub(crate) fn settle_after_trap(&mut self) {
         self.busy_thread = Default::default();
         self.account_for_quick_reads();
+        self.note_robust_mutexes();
         // Processors differ in the other flags that a trap leaves.
         let context = self.context();
         context.flags = context.flags & USER_FLAGS | FIXED_FLAGS;
@@ -106,11 +108,13 @@ impl Kernel {
             return self.emulate(instruction, rip + u64::from(length));
         }
         self.record("a fault", [address, 0, 0, 0, 0, 0], signal as u64);
-        self.raise_fault(signal, code, address);
+        if (signal, code) != (SIGSEGV, SEGV_ACCERR) || !self.meet_guard(address) {
+            self.raise_fault(signal, code, address);
+        }
     }
 
     fn emulate(&mut self, instruction: Replaced, next: u64) {
-        let ticks = self.read_clock(Clock::Monotonic).wrapping_mul(cpu::TICKS_PER_NANOSECOND);
+        let ticks = self.read_clock(Clock::Raw).wrapping_mul(cpu::TICKS_PER_NANOSECOND);
         let context = &mut self.threads[self.current.thread].context;
         let (registers, mut name) = (&mut context.registers, "a replaced instruction");
         context.rip = next;

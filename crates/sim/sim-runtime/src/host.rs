@@ -95,6 +95,7 @@ impl Host for RealHost {
         let (flags, descriptor, offset) = match source {
             Source::Zeros => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
             Source::SharedPages { offset } => (MAP_SHARED, self.shared_pages.as_raw_fd(), offset),
+            Source::CopyOnWrite { offset } => (MAP_PRIVATE, self.shared_pages.as_raw_fd(), offset),
             Source::File { path, offset } => {
                 file = open(path)?;
                 (MAP_PRIVATE, file.as_raw_fd(), offset)

@@ -22,7 +22,7 @@ impl Kernel {
         match call {
             // Time.
             Sysno::clock_gettime => self.clock_gettime(ia, b),
-            Sysno::clock_getres => self.clock_by_id(ia).and_then(|_| self.offer_words(b, [0, 1])).map(|()| 0),
+            Sysno::clock_getres => self.clock_getres(ia, b),
             Sysno::gettimeofday => self.gettimeofday(a, b),
             Sysno::time => self.time(a),
             Sysno::nanosleep => self.clock_nanosleep(CLOCK_MONOTONIC, 0, a, b),
@@ -51,6 +51,7 @@ impl Kernel {
             Sysno::wait4 => self.wait4(ia, b, ic, d),
             Sysno::waitid => self.waitid(a as u32, ib, c, id, e),
             Sysno::set_tid_address => self.set_tid_address(a),
+            Sysno::set_robust_list => self.set_robust_list(a, b),
             Sysno::arch_prctl => self.arch_prctl(ia, b),
             Sysno::prctl => self.prctl(ia, b),
 
@@ -226,8 +227,8 @@ impl Kernel {
             Sysno::fsync | Sysno::fdatasync => self.fsync(ia),
             Sysno::sync => self.sync_all(None),
             Sysno::syncfs => self.sync_all(Some(ia)),
-            // None of these makes anything durable.
-            Sysno::sync_file_range | Sysno::fadvise64 | Sysno::readahead => self.file_of_call(ia).map(|_| 0),
+            Sysno::sync_file_range => self.sync_file_range(ia),
+            Sysno::fadvise64 | Sysno::readahead => self.file_of_call(ia).map(|_| 0),
 
             _ => super::refused::refusal(call).map_or_else(|| unsupported("that call"), fail),
         }

@@ -26,6 +26,8 @@ pub struct Call {
     pub progress: usize,
     /// The file that it waits for, to which it has a reference.
     pub file: Option<FileId>,
+    /// The same, for `poll` and `select`.
+    pub polled: Vec<FileId>,
     pub futex: Option<FutexKey>,
     pub sync: crate::fs::SyncState,
     pub awaited_signals: u64,
@@ -111,7 +113,7 @@ impl Kernel {
     pub(crate) fn end_call(&mut self, thread: Pid) {
         let Some(call) = self.threads[thread].call.take() else { return };
         call.futex.into_iter().for_each(|key| self.futexes.remove(key, thread));
-        call.file.into_iter().for_each(|file| self.release_file(file));
+        call.file.into_iter().chain(call.polled).for_each(|file| self.release_file(file));
     }
 
     /// Gives another thread's blocked call its result.

@@ -14,8 +14,8 @@ pub fn refusal(call: Sysno) -> Option<i32> {
         mbind | set_mempolicy | get_mempolicy | migrate_pages | move_pages => Some(ENOSYS),
         io_setup | inotify_init | inotify_init1 | fanotify_init => Some(ENOSYS),
         add_key | request_key | keyctl | seccomp | bpf | perf_event_open => Some(ENOSYS),
-        // As where the kernel has no atomic futex operations. The C library then refuses to make a robust mutex.
-        set_robust_list | get_robust_list => Some(ENOSYS),
+        // As under a seccomp filter. Musl then refuses to make a robust mutex, and glibc never asks.
+        get_robust_list => Some(ENOSYS),
         // A file system with no extended attributes.
         setxattr | lsetxattr | fsetxattr | getxattr | lgetxattr | fgetxattr => Some(EOPNOTSUPP),
         listxattr | llistxattr | flistxattr | removexattr | lremovexattr | fremovexattr => Some(EOPNOTSUPP),

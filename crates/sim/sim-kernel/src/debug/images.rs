@@ -41,7 +41,7 @@ impl Kernel {
         threads.sort_by_key(|thread| thread.id != self.current.thread.0);
         let is_saved = |backing: &Backing| match backing {
             Backing::Code(_) => false,
-            Backing::Shared(object) => object.file.is_none(),
+            Backing::Shared { object, .. } => object.file.is_none(),
             _ => true,
         };
         let areas =

@@ -71,7 +71,7 @@ impl Kernel {
 
     pub(crate) fn timerfd_create(&mut self, clock: i32, flags: i32) -> Outcome {
         ensure(flags & !(TFD_CLOEXEC | TFD_NONBLOCK) == 0, EINVAL)?;
-        let clock = self.clock_by_id(clock)?.ok_or(EINVAL)?;
+        let clock = self.clock_for_timers(clock).ok().flatten().ok_or(EINVAL)?;
         let timer = TimerFile { clock, deadline: None, interval: 0, expirations: 0, timer: None };
         let id = self.files.next_id();
         self.node_mut().timer_files.insert(id);

@@ -6,6 +6,7 @@ use sim_protocol::{GuestId, NodeIndex, Stream};
 use super::{FileId, Kind, PipeEnds, PipeId};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail, only_flags, unsupported};
+use crate::net::is_listening;
 use crate::process::Pid;
 
 /// The flag that Linux adds to every file that is opened by its path.
@@ -26,6 +27,10 @@ pub struct Descriptors(Vec<Option<Descriptor>>);
 impl Descriptors {
     pub fn file(&self, fd: i32) -> Option<FileId> {
         Some(self.0.get(fd as usize)?.as_ref()?.file)
+    }
+
+    pub fn has(&self, file: FileId) -> bool {
+        self.0.iter().flatten().any(|descriptor| descriptor.file == file)
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = i32> {
@@ -70,11 +75,14 @@ impl Kernel {
         self.install(file, flags & O_CLOEXEC != 0, 0)
     }
 
+    pub(crate) fn free_descriptor(&self, lowest: u64) -> Option<u64> {
+        let descriptors = &self.process().descriptors;
+        (lowest..self.descriptor_limit()).find(|&fd| descriptors.file(fd as i32).is_none())
+    }
+
     /// Takes over one reference to the file, even if it fails.
     pub(crate) fn install(&mut self, file: FileId, closes_on_exec: bool, lowest: u64) -> Outcome {
-        let descriptors = &self.process().descriptors;
-        let Some(fd) = (lowest..self.descriptor_limit()).find(|&fd| descriptors.file(fd as i32).is_none())
-        else {
+        let Some(fd) = self.free_descriptor(lowest) else {
             self.release_file(file);
             return fail(EMFILE);
         };
@@ -102,8 +110,12 @@ impl Kernel {
     }
 
     fn drop_descriptor(&mut self, pid: Pid, descriptor: Descriptor) {
+        let listens = matches!(&self.files[descriptor.file].kind, Kind::Socket(it) if is_listening(it));
         self.release_process_locks(pid, descriptor.file);
         self.release_file(descriptor.file);
+        if listens && self.processes[pid].exit.is_none() {
+            self.find_server(self.processes[pid].node);
+        }
     }
 
     pub(crate) fn close(&mut self, fd: i32) -> Outcome {

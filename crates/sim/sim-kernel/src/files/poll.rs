@@ -5,13 +5,19 @@ use libc::*;
 use super::{ERROR, Events, FileId, HANGUP, READABLE, WRITABLE};
 use crate::Kernel;
 use crate::abi::{Outcome, Restart, Stop, ensure, time_words};
-use crate::clock::Nanos;
+use crate::clock::{MICROSECOND, Nanos, SECOND};
 
 impl Kernel {
-    /// Returns `Ok` once the timeout has passed.
+    /// Returns `Ok` once the timeout has passed. As in Linux, the files stay open if another thread closes their descriptors.
     fn wait_for_any(&mut self, files: Vec<FileId>, timeout: Option<Nanos>) -> Outcome<()> {
         if timeout != Some(0) {
-            files.into_iter().for_each(|file| self.wake_at_next_event(file));
+            for &file in &files {
+                self.retain_file(file);
+                self.wake_at_next_event(file);
+            }
+            std::mem::replace(&mut self.call_mut().polled, files)
+                .into_iter()
+                .for_each(|it| self.release_file(it));
         }
         self.wait_until(timeout.map(|timeout| self.deadline_after(timeout)), Restart::Never)
     }
@@ -62,6 +68,16 @@ impl Kernel {
         results.iter().try_for_each(|(address, result)| self.write_bytes(*address, result)).map(|()| ready)
     }
 
+    /// `select` alone carries whole seconds over from its microseconds.
+    fn read_timeout(&self, address: u64, unit: Nanos) -> Outcome<Nanos> {
+        match self.read_words(address)?.map(|word| word as i64) {
+            [seconds @ (0..), micros @ (0..)] if unit == MICROSECOND => Ok((seconds as u64)
+                .saturating_mul(SECOND)
+                .saturating_add((micros as u64).saturating_mul(unit))),
+            _ => self.read_time(address, unit),
+        }
+    }
+
     /// Makes a call whose timeout is in memory, where the time that is left replaces it. `unit` is as for `read_time`.
     pub(crate) fn with_timeout(
         &mut self,
@@ -69,7 +85,7 @@ impl Kernel {
         unit: Nanos,
         call: impl FnOnce(&mut Kernel, Option<Nanos>) -> Outcome,
     ) -> Outcome {
-        let timeout = self.read_optional_time(address, unit)?;
+        let timeout = (address != 0).then(|| self.read_timeout(address, unit)).transpose()?;
         let outcome = call(self, timeout);
         if self.call().deadline.is_some() && !matches!(outcome, Err(Stop::Blocked)) {
             // Linux allows a timeout in read-only memory.

@@ -6,13 +6,15 @@ use sim_protocol::NodeIndex;
 
 use super::fixed::{Content, Device};
 use super::volumes::attributes;
-use super::{Inode, Place, SyncState, Target, Viewer};
+use super::{Inode, Place, SyncState, Target, Viewer, Volume};
 use crate::Kernel;
 use crate::abi::{Buffers, Outcome, ensure, fail};
 use crate::files::{self, Transfer};
 
 /// The most that one read of a device, or one of the supervisor's, returns.
 const PIECE_BYTES: u64 = 1 << 20;
+/// The least alignment that any drive needs for `O_DIRECT`.
+const SECTOR_BYTES: u64 = 512;
 
 impl Kernel {
     /// Reads for the kernel itself, so no fault applies.
@@ -51,12 +53,22 @@ impl Kernel {
         }
     }
 
+    /// Whether the transfer bypasses the page cache. As on ext4, one that is not aligned for that fails.
+    fn is_direct(&self, transfer: &Transfer, inode: Inode, offset: u64) -> Outcome<bool> {
+        let is_direct = self.files[transfer.file].flags & O_DIRECT != 0 && inode.volume == Volume::Disk;
+        let is_aligned = offset.is_multiple_of(SECTOR_BYTES) && transfer.buffers.are_aligned_to(SECTOR_BYTES);
+        ensure(!is_direct || is_aligned, EINVAL).map(|()| is_direct)
+    }
+
     pub(crate) fn read_path_file(&mut self, transfer: &Transfer) -> Outcome {
         let file = self.path_file(transfer.file)?;
         let (place, offset, length) =
             (file.place.clone(), transfer.offset.unwrap_or(file.offset), transfer.buffers.length() as u64);
         let readable =
             if let Place::Disk(inode) = place { self.size_of(inode).saturating_sub(offset) } else { 0 };
+        if let (&Place::Disk(inode), 1..) = (&place, length.min(readable)) {
+            self.is_direct(transfer, inode, offset)?;
+        }
         self.check_buffers(&transfer.buffers, 0, length.min(readable) as usize)?;
         let bytes = self.read_as_guest(&place, offset, length)?;
         self.scatter(&transfer.buffers, 0, &bytes)?;
@@ -75,21 +87,26 @@ impl Kernel {
         if length == 0 {
             return Ok(0);
         }
+        let mut offsets = 0..0;
         if matches!(self.call().sync, SyncState::NotBegun) {
             let offset =
                 if flags & O_APPEND != 0 { self.size_of(inode) } else { transfer.offset.unwrap_or(position) };
+            let is_direct = self.is_direct(transfer, inode, offset)?;
             let bytes = self.gather(&transfer.buffers, 0, length)?;
             let operation = self.operation(inode, "write", &[(inode.ino, None)]);
             let written = self.disk_of(inode).write(&operation, inode.ino, offset, &bytes)?;
             self.update_mappings(inode, offset, &bytes[..written])?;
-            self.call_mut().progress = written;
+            if is_direct {
+                self.disk_of(inode).fs.note_sent_to_drive(inode.ino);
+            }
+            (self.call_mut().progress, offsets) = (written, offset..offset + written as u64);
             if transfer.offset.is_none() {
                 self.path_file(transfer.file)?.offset = offset + written as u64;
             }
         }
         if flags & O_DSYNC != 0 {
             self.hold_for_call(transfer.file);
-            self.sync_inode(inode, handle)?;
+            self.sync_inode(inode, handle, offsets)?;
         }
         Ok(self.call().progress as u64)
     }
@@ -105,11 +122,13 @@ impl Kernel {
             self.path_file(file).map(|it| (it.place.clone(), it.offset)).map_err(|_| EINVAL)?;
         let [offset] = if offset_address == 0 { [position] } else { self.read_words(offset_address)? };
         ensure(offset as i64 >= 0 && self.status_of(&place).mode & S_IFMT == S_IFREG, EINVAL)?;
+        ensure(self.files[self.file_of_call(target)?].flags & O_APPEND == 0, EINVAL)?;
         let bytes = self.read_as_guest(&place, offset, count.min(PIECE_BYTES))?;
         if bytes.len() < self.call().progress {
             return Ok(self.call().progress as u64);
         }
-        let sent = self.write(target, Buffers::of_bytes(bytes), None)?;
+        let origin = if let Place::Disk(inode) = place { Some((inode, offset)) } else { None };
+        let sent = self.write(target, Buffers::of_file(bytes, origin), None)?;
         match offset_address {
             0 => self.path_file(file)?.offset += sent,
             _ => self.write_words(offset_address, [offset + sent])?,
@@ -146,6 +165,7 @@ impl Kernel {
         let (operation, old_size) =
             (self.operation(inode, "truncate", &[(inode.ino, None)]), self.size_of(inode));
         self.disk_of(inode).change(&operation, |fs| fs.truncate(inode.ino, size))?;
+        self.detach_sent_pages(|other| other == inode, size);
         self.clear_mappings(inode, size.min(old_size)..u64::MAX)
     }
 
@@ -172,9 +192,11 @@ impl Kernel {
             (self.operation(inode, "fallocate", &[(inode.ino, None)]), offset as u64, length as u64);
         if mode == PUNCH {
             self.disk_of(inode).change(&operation, |fs| fs.punch_hole(inode.ino, offset, length))?;
+            self.detach_sent_pages(|other| other == inode, offset);
             self.clear_mappings(inode, offset..offset + length)?;
         } else {
             self.disk_of(inode).change(&operation, |fs| fs.allocate(inode.ino, offset, length, mode != 0))?;
+            self.note_size(inode);
         }
         Ok(0)
     }
@@ -207,15 +229,17 @@ impl Kernel {
         self.clear_mappings(inode, 0..u64::MAX).and(self.update_mappings(inode, 0, contents))
     }
 
-    /// For the supervisor. It changes nothing, and so does not show what a running guest has only stored to a mapping.
+    /// What the page cache has at this offset, up to the end of the file. It changes nothing, and no fault applies.
+    pub(crate) fn read_cached(&self, inode: Inode, offset: u64, length: u64) -> Outcome<Vec<u8>> {
+        let mut bytes = self.fs_of(inode).read(inode.ino, offset, length);
+        self.show_mapped_stores(inode, offset, &mut bytes).map(|()| bytes)
+    }
+
+    /// For the supervisor.
     pub(crate) fn get_file(&mut self, node: NodeIndex, path: &[u8], offset: u64) -> Outcome<Vec<u8>> {
         match self.find(Viewer { node, process: None }, path)? {
             place if self.is_directory(&place) => fail(EISDIR),
-            Place::Disk(inode) => {
-                let mut bytes =
-                    self.fs_of(inode).read(inode.ino, offset.min(self.size_of(inode)), PIECE_BYTES);
-                self.show_mapped_stores(inode, offset, &mut bytes).map(|()| bytes)
-            }
+            Place::Disk(inode) => self.read_cached(inode, offset, PIECE_BYTES),
             Place::Fixed(_) => fail(EXDEV),
         }
     }

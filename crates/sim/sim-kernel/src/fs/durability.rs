@@ -1,5 +1,6 @@
 //! Syncs, write-back, and what kills and power losses do to a disk.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use disk_model::{Handle, Seq, SlowedSyncs};
@@ -11,11 +12,13 @@ use super::volumes::empty_file_system;
 use super::{Inode, PathFile, Place, Volume};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail};
-use crate::clock::{MILLISECOND, NEVER, Nanos, nanos};
+use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, nanos};
 use crate::files::Kind;
 use crate::timers::Timer;
 
 const WRITE_BACK_INTERVAL: Nanos = 250 * MILLISECOND;
+/// How often stores to mapped pages reach the disk model, which then writes them back as it does any write.
+const MAPPED_WRITE_BACK_INTERVAL: Nanos = 30 * SECOND;
 /// How often a `sync` looks whether its slow disk has been healed.
 const SLOW_DISK_POLL: Nanos = 10 * MILLISECOND;
 
@@ -46,7 +49,7 @@ impl Kernel {
         match self.files[file].kind {
             Kind::Path(PathFile { place: Place::Disk(inode), handle, .. }) => {
                 self.hold_for_call(file);
-                self.sync_inode(inode, handle)
+                self.sync_inode(inode, handle, 0..u64::MAX)
             }
             // A store may sync each directory above its own.
             Kind::Path(ref path) if self.status_of(&path.place).mode & S_IFMT != S_IFCHR => Ok(0),
@@ -54,22 +57,35 @@ impl Kernel {
         }
     }
 
-    /// Saves only what was written before the call's first attempt.
-    pub(crate) fn sync_inode(&mut self, inode: Inode, handle: Handle) -> Outcome {
+    /// Makes nothing durable by itself, since it does not flush the drive's cache.
+    pub(crate) fn sync_file_range(&mut self, fd: i32) -> Outcome {
+        if let Place::Disk(inode) = self.path_file(self.file_of_call(fd)?)?.place {
+            self.save_mapped_stores(inode, 0..u64::MAX)?;
+            self.disk_of(inode).fs.note_sent_to_drive(inode.ino);
+        }
+        Ok(0)
+    }
+
+    /// Saves only the pages of these `offsets`, as they were before the call's first attempt.
+    pub(crate) fn sync_inode(&mut self, inode: Inode, handle: Handle, offsets: Range<u64>) -> Outcome {
         match self.call().sync {
             _ if inode.volume != Volume::Disk => return Ok(0),
             SyncState::Answered(outcome) => {
                 self.observe_end_of_sync(outcome.is_err());
+                if outcome.is_err() {
+                    self.note_failed_sync();
+                }
                 return Ok(outcome.map(|()| 0)?);
             }
             SyncState::NotBegun => {
-                self.save_mapped_stores(inode, 0..u64::MAX)?;
+                self.save_mapped_stores(inode, offsets.clone())?;
                 let verb = if self.is_directory(&Place::Disk(inode)) { "fsyncdir" } else { "fsync" };
                 let (operation, thread) =
                     (self.operation(inode, verb, &[(inode.ino, None)]), self.current.thread);
                 self.call_mut().sync = SyncState::Begun;
                 self.observe_sync(Some(&Place::Disk(inode)));
-                if let Some(due) = self.disk_of(inode).sync(operation, inode.ino, handle, Some(thread)) {
+                let disk = self.disk_of(inode);
+                if let Some(due) = disk.sync_range(operation, inode.ino, offsets, handle, Some(thread)) {
                     self.timers.set(nanos(due), Timer::SyncDue(inode.node));
                 }
             }
@@ -109,7 +125,8 @@ impl Kernel {
         }
         let has_failed = fd.is_some() && disk.fails_syncfs();
         if has_failed {
-            disk.note_io_error()
+            disk.note_io_error();
+            self.note_failed_sync();
         } else {
             disk.sync_all(until)
         }
@@ -118,6 +135,11 @@ impl Kernel {
     }
 
     pub(crate) fn write_back(&mut self, node: NodeIndex) {
+        if self.now % MAPPED_WRITE_BACK_INTERVAL < WRITE_BACK_INTERVAL {
+            let outcome = self.save_all_mapped_stores(node);
+            self.end_if_failed("a write-back", outcome);
+            self.attend_to_disk(node);
+        }
         let now = Duration::from_nanos(self.now);
         [Volume::Disk, Volume::Scratch, Volume::Shared]
             .into_iter()
@@ -137,6 +159,7 @@ impl Kernel {
     }
 
     pub(crate) fn settle_disk_after_kill(&mut self, node: NodeIndex) {
+        self.detach_sent_pages(|inode| inode.node == node, 0);
         let (eviction, disk) = (self.nodes[node].spec.disk.eviction, self.volume(node, Volume::Disk));
         disk.expedite(None);
         disk.forget_handles();
@@ -147,8 +170,8 @@ impl Kernel {
     }
 
     pub(crate) fn lose_power(&mut self, node: NodeIndex, seed: u64) -> Evidence {
-        // No store to a mapped page may fire a trigger, which could cut the power a second time.
-        self.prepare_disk_for_kill(node);
+        // From here on no store to a mapped page fires a trigger, which could cut the power a second time.
+        self.volume(node, Volume::Disk).abandon_syncs();
         let outcome = self.save_all_mapped_stores(node);
         self.end_if_failed("a power loss", outcome);
         self.volume(node, Volume::Disk).cut_power();

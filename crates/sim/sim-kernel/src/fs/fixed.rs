@@ -33,6 +33,8 @@ pub enum Content {
     Device(Device),
     /// An entry of `/proc/self/fd` for a file that has no path.
     Descriptor(i32),
+    /// An entry of `/proc/self/fd` for a file on a disk. It leads to that file, whatever has become of its name.
+    OpenFile(Inode),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

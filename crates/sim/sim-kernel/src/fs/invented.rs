@@ -6,8 +6,8 @@ use std::fmt::Write;
 
 use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
 
-use super::Viewer;
 use super::fixed::{Content, Device, entry_towards};
+use super::{PathFile, Place, Viewer};
 use crate::clock::{Clock, MILLISECOND, SECOND};
 use crate::files::Kind;
 use crate::memory::{Backing, STACK_TOP};
@@ -187,6 +187,7 @@ impl Kernel {
             _ => {
                 let fd = name.strip_prefix("fd/")?.parse().ok()?;
                 match &self.files[process.descriptors.file(fd)?].kind {
+                    &Kind::Path(PathFile { place: Place::Disk(inode), .. }) => Content::OpenFile(inode),
                     Kind::Path(file) => link(self.path_of(&file.place)),
                     _ => Content::Descriptor(fd),
                 }
@@ -200,7 +201,7 @@ impl Kernel {
             let letter = |(bit, letter)| if area.protection & bit != 0 { letter } else { '-' };
             let access =
                 String::from_iter([(PROT_READ, 'r'), (PROT_WRITE, 'w'), (PROT_EXEC, 'x')].map(letter));
-            let sharing = if matches!(area.backing, Backing::Shared(_)) { 's' } else { 'p' };
+            let sharing = if matches!(area.backing, Backing::Shared { .. }) { 's' } else { 'p' };
             let name = if area.range.end == STACK_TOP { " [stack]" } else { "" };
             let _ = writeln!(
                 lines,

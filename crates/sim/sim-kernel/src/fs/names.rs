@@ -5,7 +5,7 @@ use libc::*;
 
 use super::paths::Walk;
 use super::volumes::attributes;
-use super::{Inode, Place, Target};
+use super::{Inode, Place};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail};
 
@@ -63,12 +63,14 @@ impl Kernel {
 
     pub(crate) fn link(&mut self, from: PathAt, to: PathAt, flags: i32) -> Outcome {
         ensure(flags & !AT_SYMLINK_FOLLOW == 0, EINVAL)?;
-        let flags = if flags == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
-        let source = self.place_of(Target::Path { directory: from.0, path: from.1, flags })?;
-        let walk = self.walk_at(to.0, to.1, false)?;
+        let path = self.absolute_path(from.0, from.1)?;
+        let from = self.walk(self.viewer(), &path, flags != 0 || path.ends_with(b"/"))?;
+        let (source, walk) = (self.existing(&from)?, self.walk_at(to.0, to.1, false)?);
         ensure(walk.found.is_none(), EEXIST).and(ensure(!walk.ends_with_slash, ENOENT))?;
         let (parent, inode) = (writable(&walk.parent)?, writable(&source).map_err(|_| EXDEV)?);
-        ensure(inode.volume == parent.volume, EXDEV).and(ensure(!self.is_directory(&source), EPERM))?;
+        let directory = if self.is_directory(&source) { &source } else { &from.parent };
+        ensure(self.mount_of(directory) == self.mount_of(&walk.parent), EXDEV)?;
+        ensure(!self.is_directory(&source), EPERM)?;
         let operation = self.operation(parent, "link", &[(inode.ino, None), (parent.ino, Some(&walk.name))]);
         self.disk_of(parent).change(&operation, |fs| fs.link(inode.ino, parent.ino, &walk.name))?;
         Ok(0)
@@ -78,8 +80,8 @@ impl Kernel {
         ensure([0, RENAME_NOREPLACE, RENAME_EXCHANGE].contains(&flags), EINVAL)?;
         let (from, to) = (self.walk_at(from.0, from.1, false)?, self.walk_at(to.0, to.1, false)?);
         ensure(from.is_entry() && to.is_entry(), EBUSY)?;
+        ensure(self.mount_of(&from.parent) == self.mount_of(&to.parent), EXDEV)?;
         let (old_parent, new_parent) = (writable(&from.parent)?, writable(&to.parent)?);
-        ensure(old_parent.volume == new_parent.volume, EXDEV)?;
         let source = from.found.as_ref().ok_or(ENOENT)?;
         let (moved, replaced) = (writable(source)?, to.found.as_ref().map(writable).transpose()?);
         let (moves_directory, exchanges) = (self.is_directory(source), flags == RENAME_EXCHANGE);
@@ -103,7 +105,18 @@ impl Kernel {
 
     /// Whether a directory is `ancestor`, or below it.
     fn is_within(&self, directory: Inode, ancestor: Inode) -> bool {
-        let parent = |&ino: &u64| (ino != ROOT).then(|| self.fs_of(directory).inode(ino).parent);
-        std::iter::successors(Some(directory.ino), parent).any(|ino| ino == ancestor.ino)
+        self.lineage(directory).any(|inode| inode == ancestor)
+    }
+
+    /// The top of the mount that a directory is in, or `None` for those that can't be changed. `/data` and `/tmp` are on one
+    /// disk, but no name can move between their mounts.
+    fn mount_of(&self, directory: &Place) -> Option<Inode> {
+        self.lineage(writable(directory).ok()?).last()
+    }
+
+    /// A directory and those above it, short of its volume's root.
+    fn lineage(&self, directory: Inode) -> impl Iterator<Item = Inode> {
+        let parent = |&inode: &Inode| Some(Inode { ino: self.inode(inode).parent, ..inode });
+        std::iter::successors(Some(directory), parent).take_while(|inode| inode.ino != ROOT)
     }
 }

@@ -10,7 +10,7 @@ use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail, only_flags, unsupported};
 use crate::files::{self, FileId, LARGE_FILE};
 
-/// What `F_GETFL` shows. `O_DIRECT` changes nothing, since it promises no durability.
+/// What `F_GETFL` shows.
 const KEPT_FLAGS: i32 =
     O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME | O_DIRECTORY | O_NOFOLLOW | O_PATH;
 const MAX_MAPPED_BYTES: u64 = 2 << 30;

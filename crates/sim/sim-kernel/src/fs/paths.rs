@@ -84,6 +84,7 @@ impl Kernel {
                 Some(target.clone())
             }
             (_, Some(Content::Symlink(target))) => Some(target.clone()),
+            (_, Some(&Content::OpenFile(inode))) => Some(self.path_of(&Place::Disk(inode))),
             _ => None,
         }
     }
@@ -134,6 +135,12 @@ impl Kernel {
                     above.push(std::mem::replace(&mut here, child));
                     continue;
                 };
+                if let Some(&Content::OpenFile(inode)) = child.content()
+                    && !self.is_directory(&Place::Disk(inode))
+                {
+                    above.push(std::mem::replace(&mut here, Place::Disk(inode)));
+                    continue;
+                }
                 links += 1;
                 ensure(links <= MAX_LINKS, ELOOP)?;
                 ends_with_slash |= names.is_empty() && target.ends_with(b"/");

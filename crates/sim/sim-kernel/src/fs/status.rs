@@ -59,6 +59,7 @@ impl Kernel {
                 (S_IFREG | if is_executable { 0o755 } else { 0o644 }, size)
             }
             Content::Symlink(target) => (S_IFLNK | 0o777, target.len() as u64),
+            Content::OpenFile(_) => (S_IFLNK | 0o700, 64),
             Content::Text(text) => (S_IFREG | 0o444, text.len() as u64),
             Content::Device(_) => (S_IFCHR | 0o666, 0),
             Content::Descriptor(_) => (S_IFIFO | 0o600, 0),

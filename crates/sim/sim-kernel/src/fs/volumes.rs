@@ -132,11 +132,11 @@ impl Volumes {
 }
 
 impl Kernel {
-    pub(super) fn fs_of(&self, inode: Inode) -> &FileSystem<Memory> {
+    pub(crate) fn fs_of(&self, inode: Inode) -> &FileSystem<Memory> {
         &self.nodes[inode.node].volumes.get(inode.volume).fs
     }
 
-    pub(super) fn inode(&self, inode: Inode) -> &disk_model::Inode {
+    pub(crate) fn inode(&self, inode: Inode) -> &disk_model::Inode {
         self.fs_of(inode).inode(inode.ino)
     }
 

@@ -14,10 +14,16 @@ pub enum Backing {
     Anonymous,
     /// A private mapping of one of the host's files.
     HostFile,
-    /// A private copy of a file, which the host can't restore.
+    /// A private copy of a program or an invented file, which the host can't restore.
     Copy,
     Code(Rc<Sites>),
-    Shared(Rc<SharedObject>),
+    /// `may_write` unless its file was opened only for reading.
+    Shared {
+        object: Rc<SharedObject>,
+        may_write: bool,
+    },
+    /// A private mapping of a file on a disk. A page follows the file until the process stores to it.
+    Private(Rc<SharedObject>),
     /// The kernel's own code for rewritten calls.
     Stubs,
 }
@@ -29,6 +35,13 @@ pub struct Area {
     pub backing: Backing,
     /// An address minus this, wrapping, is its offset in the file or the shared object.
     pub origin: u64,
+}
+
+impl Area {
+    /// The part of its file or its shared object that it shows.
+    pub fn offsets(&self) -> Range<u64> {
+        self.range.start.wrapping_sub(self.origin)..self.range.end.wrapping_sub(self.origin)
+    }
 }
 
 #[derive(Clone, Default)]

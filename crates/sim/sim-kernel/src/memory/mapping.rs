@@ -14,7 +14,7 @@ use crate::{GUEST_ADDRESSES, Kernel, Source};
 const READ_WRITE: i32 = PROT_READ | PROT_WRITE;
 const IGNORED_FLAGS: i32 =
     MAP_DENYWRITE | MAP_EXECUTABLE | MAP_NORESERVE | MAP_STACK | MAP_POPULATE | MAP_NONBLOCK;
-/// The most that is copied at once, for a private mapping of a file on a simulated disk.
+/// The most that is copied at once, for a program on a simulated disk.
 const COPY_BYTES: u64 = 1 << 20;
 
 /// The pages of a range that must begin at one.
@@ -53,16 +53,21 @@ impl Kernel {
         ensure(offset.checked_add(length).is_some_and(|end| end as i64 >= 0), EOVERFLOW)?;
 
         let is_shared = flags & MAP_SHARED != 0;
+        let may_write = file.is_none_or(|file| self.files[file].flags & O_ACCMODE == O_RDWR);
+        let shared = |object| Backing::Shared { object, may_write };
         match file
             .map(|file| self.mappable_place(file, is_shared && protection & PROT_WRITE != 0))
             .transpose()?
             .flatten()
         {
             Some(Place::Disk(inode)) if is_shared => {
-                self.map_shared(range.clone(), protection, Some(inode), offset)?
+                self.map_object(range.clone(), protection, Some(inode), offset, shared)?
+            }
+            Some(Place::Disk(inode)) if protection & PROT_EXEC == 0 => {
+                self.map_object(range.clone(), protection, Some(inode), offset, Backing::Private)?
             }
             Some(place) => self.map_private(range.clone(), protection, &place, offset)?,
-            None if is_shared => self.map_shared(range.clone(), protection, None, 0)?,
+            None if is_shared => self.map_object(range.clone(), protection, None, 0, shared)?,
             None => self.map_zeros(range.clone(), protection)?,
         }
         Ok(range.start)
@@ -84,7 +89,7 @@ impl Kernel {
 
     pub(super) fn map_area(&mut self, area: Area, source: Source) -> Outcome<()> {
         self.host.map(area.range.clone(), host_protection(area.protection, &area.backing), source)?;
-
+        self.guard(&area)?;
         self.note_protection(&area);
         self.layout().areas.insert(area);
         self.drop_unused_shared_objects();
@@ -126,8 +131,9 @@ impl Kernel {
         self.replace_instructions(&area)
     }
 
-    fn protect_area(&mut self, area: Area) -> Outcome<()> {
+    pub(super) fn protect_area(&mut self, area: Area) -> Outcome<()> {
         self.host.protect(area.range.clone(), host_protection(area.protection, &area.backing))?;
+        self.guard(&area)?;
         self.note_protection(&area);
         self.layout().areas.insert(area);
         Ok(())
@@ -135,7 +141,9 @@ impl Kernel {
 
     fn note_protection(&mut self, area: &Area) {
         match &area.backing {
-            Backing::Shared(object) if area.protection & PROT_WRITE != 0 => object.is_writable.set(true),
+            Backing::Shared { object, .. } if area.protection & PROT_WRITE != 0 => {
+                object.is_writable.set(true)
+            }
             Backing::Code(_) | Backing::Stubs => {}
             _ if area.protection & PROT_EXEC != 0 => self.note_generated_code(),
             _ => {}
@@ -164,6 +172,8 @@ impl Kernel {
     pub(crate) fn mprotect(&mut self, address: u64, length: u64, protection: i32) -> Outcome {
         only_flags(protection, READ_WRITE | PROT_EXEC)?;
         for area in self.mapped_areas(address, length)? {
+            let is_read_only = matches!(area.backing, Backing::Shared { may_write: false, .. });
+            ensure(!is_read_only || protection & PROT_WRITE == 0, EACCES)?;
             self.protect_area(Area { protection, ..area })?;
         }
         Ok(0)
@@ -174,7 +184,9 @@ impl Kernel {
             MADV_DONTNEED => {
                 for area in self.mapped_areas(address, length)? {
                     match area.backing {
-                        Backing::Anonymous | Backing::HostFile => self.host.discard(area.range)?,
+                        Backing::Anonymous | Backing::HostFile | Backing::Private(_) => {
+                            self.host.discard(area.range)?
+                        }
                         Backing::Copy if area.protection & PROT_WRITE != 0 => {
                             return unsupported("MADV_DONTNEED on a private, writable mapping of a file");
                         }
@@ -205,15 +217,21 @@ impl Kernel {
         let is_valid =
             flags & !(MS_SYNC | MS_ASYNC | MS_INVALIDATE) == 0 && !flags & (MS_SYNC | MS_ASYNC) != 0;
         ensure(is_valid, EINVAL)?;
-        let file_of =
-            |area: &Area| if let Backing::Shared(object) = &area.backing { object.file } else { None };
-        let mut files: Vec<_> = self.mapped_areas(address, length)?.iter().filter_map(file_of).collect();
-        files.dedup();
-        match files[..] {
-            [(inode, handle)] if flags & MS_SYNC != 0 => self.sync_inode(inode, handle),
-            [_, _, ..] if flags & MS_SYNC != 0 => unsupported("a sync of several files' mappings at once"),
-            _ => Ok(0),
+        // Linux syncs nothing through a mapping of a file that was opened only for reading.
+        let part_of = |area: &Area| match &area.backing {
+            Backing::Shared { object, may_write: true } => Some((object.file?, area.offsets())),
+            _ => None,
+        };
+        let areas = self.mapped_areas(address, length)?;
+        let mut parts = areas.iter().filter_map(part_of).filter(|_| flags & MS_SYNC != 0);
+        let Some(((inode, handle), mut offsets)) = parts.next() else { return Ok(0) };
+        for ((other, _), more) in parts {
+            if other != inode {
+                return unsupported("a sync of several files' mappings at once");
+            }
+            offsets = offsets.start.min(more.start)..offsets.end.max(more.end);
         }
+        self.sync_inode(inode, handle, offsets)
     }
 
     pub(crate) fn mremap(&mut self, address: u64, old_length: u64, length: u64, flags: i32) -> Outcome {
@@ -230,7 +248,7 @@ impl Kernel {
             };
         }
         ensure(area.range.end >= old.end, EFAULT)?;
-        if !matches!(area.backing, Backing::Anonymous | Backing::Shared(_)) {
+        if !matches!(area.backing, Backing::Anonymous | Backing::Shared { .. } | Backing::Private(_)) {
             return unsupported("growing a private mapping of a file");
         }
         let new = if is_mappable(&wanted) && areas.is_free(&(old.end..wanted.end)) {
@@ -239,11 +257,12 @@ impl Kernel {
             ensure(flags & MREMAP_MAYMOVE != 0, ENOMEM)?;
             areas.find_free(MAPPINGS_TOP, wanted.end - wanted.start).ok_or(ENOMEM)?
         };
+        // The host moves only what has one protection.
+        self.host.protect(old.clone(), area.protection)?;
         self.host.remap(old.clone(), new.clone())?;
         let origin = area.origin.wrapping_add(new.start.wrapping_sub(old.start));
         self.layout().areas.remove(&old);
-        self.layout().areas.insert(Area { range: new.clone(), origin, ..area });
-        Ok(new.start)
+        self.protect_area(Area { range: new.clone(), origin, ..area }).map(|()| new.start)
     }
 
     pub(crate) fn brk(&mut self, wanted: u64) -> Outcome {

@@ -7,9 +7,11 @@ mod areas;
 mod breakpoints;
 mod call_probes;
 mod code;
+mod guards;
 mod mapping;
 mod probes;
 mod shared;
+mod stack;
 mod time_slices;
 
 use std::collections::BTreeMap;
@@ -28,6 +30,7 @@ use crate::table::id;
 use crate::{GUEST_ADDRESSES, Kernel};
 
 pub const STACK_TOP: u64 = GUEST_ADDRESSES.end - (1 << 20);
+/// The default limit of the first thread's stack.
 pub const STACK_SIZE: u64 = 8 << 20;
 /// Mappings with no address go below this, from the top down.
 pub const MAPPINGS_TOP: u64 = STACK_TOP - (4 << 30);
@@ -73,6 +76,8 @@ pub struct Layout {
     breakpoints: breakpoints::Breakpoints,
     probed_atomics: probes::ProbedAtomics,
     has_generated_code: bool,
+    /// The [count of changes](SharedObjects::changes) that its guards are right for.
+    guarded_at: u64,
     // Only a debugger needs the rest.
     shadows: call_probes::Shadows,
     /// For each address in a stub at which a thread can wait, the same place in the program's code.
@@ -109,6 +114,7 @@ impl Kernel {
             breakpoints,
             probed_atomics,
             has_generated_code: false,
+            guarded_at: 0,
             shadows: Default::default(),
             stub_origins: BTreeMap::new(),
             auxiliary: Vec::new(),

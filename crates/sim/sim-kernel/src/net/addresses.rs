@@ -157,6 +157,13 @@ impl Kernel {
 
     pub(crate) fn listening_ports(&self, node: NodeIndex) -> Vec<u16> {
         let ports = self.nodes[node].ports.bound.keys().copied();
-        ports.filter(|&port| self.sockets_on(node, port).any(|(.., socket)| is_listening(socket))).collect()
+        ports.filter(|&port| !self.listeners_on(node, port).is_empty()).collect()
+    }
+
+    pub(crate) fn listeners_on(&self, node: NodeIndex, port: u16) -> Vec<FileId> {
+        self.sockets_on(node, port)
+            .filter(|(.., socket)| is_listening(socket))
+            .map(|(_, file, _)| file)
+            .collect()
     }
 }

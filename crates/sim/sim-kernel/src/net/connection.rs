@@ -1,7 +1,7 @@
 //! One end of a TCP connection, as a state machine that knows nothing of nodes, sockets or timers.
 //!
-//! It has what programs can observe: flow control, half-closing, and retransmission with Linux's back-off. It has no
-//! congestion control, and drops what arrives after a gap.
+//! It has what programs can observe: flow control, half-closing, and retransmission with Linux's back-off. It drops what
+//! arrives after a gap.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -11,11 +11,12 @@ use sim_protocol::NodeIndex;
 
 use super::link::Data;
 use super::options::Options;
+use super::sent_pages::SentPages;
+use super::windows::Windows;
 use crate::clock::{MILLISECOND, Nanos, SECOND};
 use crate::files::{ERROR, Events, FileId, HANGUP, PEER_HAS_SHUT, READABLE, WRITABLE, events_if};
 use crate::timers::TimerKey;
 
-const MAX_SEGMENT_BYTES: usize = 64 << 10;
 const MIN_TIMEOUT: Nanos = 200 * MILLISECOND;
 const MAX_TIMEOUT: Nanos = 120 * SECOND;
 
@@ -62,6 +63,7 @@ pub struct End {
     pub phase: Phase,
     /// What the next call reports, or 0.
     pub error: i32,
+    pub windows: Windows,
 
     /// The bytes from `acknowledged` on.
     pub outgoing: VecDeque<u8>,
@@ -74,6 +76,8 @@ pub struct End {
     resent_from: Option<u64>,
 
     pub incoming: VecDeque<u8>,
+    /// The parts of what it has yet to read that the peer sent with `sendfile`, in order.
+    pub sent_pages: VecDeque<SentPages>,
     expected: u64,
     advertised_end: u64,
     pub has_peers_fin: bool,
@@ -104,14 +108,16 @@ impl End {
         owner: Owner,
         options: Options,
     ) -> End {
+        let windows = Windows::new(nodes.1 == Some(nodes.0));
         End {
             node: nodes.0,
             peer_node: nodes.1,
             local: addresses[0],
             peer: addresses[1],
             owner,
-            advertised_end: options.receive_buffer() as u64,
+            advertised_end: options.buffer(libc::SO_RCVBUF).unwrap_or(windows.receive_buffer) as u64,
             options,
+            windows,
             phase: if matches!(owner, Owner::Listener(_)) { Phase::SynReceived } else { Phase::SynSent },
             error: 0,
             outgoing: VecDeque::new(),
@@ -121,6 +127,7 @@ impl End {
             fin: None,
             resent_from: None,
             incoming: VecDeque::new(),
+            sent_pages: VecDeque::new(),
             expected: 0,
             has_peers_fin: false,
             is_read_shut: false,
@@ -146,7 +153,24 @@ impl End {
     }
 
     pub fn shut_write(&mut self) {
-        self.fin.get_or_insert(self.acknowledged + self.outgoing.len() as u64);
+        self.fin.get_or_insert(self.next_unwritten());
+    }
+
+    /// The position that the next byte to be written will have.
+    pub fn next_unwritten(&self) -> u64 {
+        self.acknowledged + self.outgoing.len() as u64
+    }
+
+    pub fn next_unread(&self) -> u64 {
+        self.expected - u64::from(self.has_peers_fin) - self.incoming.len() as u64
+    }
+
+    pub fn send_buffer(&self) -> usize {
+        self.options.buffer(libc::SO_SNDBUF).unwrap_or(self.windows.send_buffer)
+    }
+
+    pub fn receive_buffer(&self) -> usize {
+        self.options.buffer(libc::SO_RCVBUF).unwrap_or(self.windows.receive_buffer)
     }
 
     pub fn is_fin_acknowledged(&self) -> bool {
@@ -161,7 +185,7 @@ impl End {
     }
 
     pub fn room(&self) -> usize {
-        self.options.send_buffer().saturating_sub(self.outgoing.len())
+        self.send_buffer().saturating_sub(self.outgoing.len())
     }
 
     /// As in Linux, once a third of the buffer is free.
@@ -177,8 +201,9 @@ impl End {
             | events_if(self.error != 0, ERROR)
     }
 
-    pub fn timeout(&self) -> Nanos {
-        let first = if self.is_opening() { SECOND } else { MIN_TIMEOUT };
+    /// How long it waits before it sends again.
+    pub fn timeout(&self, round_trip: Nanos) -> Nanos {
+        let first = if self.is_opening() { SECOND } else { (2 * round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT) };
         (first << self.retries.min(16)).min(MAX_TIMEOUT)
     }
 
@@ -196,12 +221,12 @@ impl End {
     }
 
     fn free_window_end(&self) -> u64 {
-        self.expected + self.options.receive_buffer().saturating_sub(self.incoming.len()) as u64
+        self.expected + self.receive_buffer().saturating_sub(self.incoming.len()) as u64
     }
 
     /// Whether reading has made enough room to tell the peer.
     pub fn has_window_to_announce(&self) -> bool {
-        self.free_window_end() >= self.advertised_end + self.options.receive_buffer() as u64 / 4
+        self.free_window_end() >= self.advertised_end + self.receive_buffer() as u64 / 4
     }
 
     pub fn acknowledgement(&mut self) -> Data {
@@ -218,7 +243,10 @@ impl End {
     pub fn next_segment(&mut self, cut: impl FnOnce(usize) -> usize) -> Option<Data> {
         let start = (self.sent - self.acknowledged) as usize;
         let allowed = self.window_end.saturating_sub(self.sent) as usize;
-        let length = self.outgoing.len().saturating_sub(start).min(allowed).min(MAX_SEGMENT_BYTES);
+        // After a timeout, one segment must be acknowledged before the rest follow.
+        let allowed = if self.retries > 0 && start > 0 { 0 } else { allowed };
+        let length =
+            self.windows.segment_length(self.outgoing.len().saturating_sub(start).min(allowed), start);
         let length = if length > 1 { cut(length) } else { length };
         let has_fin = self.fin == Some(self.sent + length as u64);
         if self.phase != Phase::Established || length == 0 && !has_fin {
@@ -229,17 +257,20 @@ impl End {
         Some(data)
     }
 
-    /// Makes all that is unacknowledged be sent again.
+    /// Makes all that is unacknowledged be sent again, after a timeout.
     pub fn rewind(&mut self) {
-        self.sent = self.acknowledged;
+        (self.sent, self.resent_from) = (self.acknowledged, None);
     }
 
-    pub fn receive(&mut self, data: Data) -> Reaction {
+    /// `queue` is how long a packet to the peer waits for its link.
+    pub fn receive(&mut self, data: Data, queue: Nanos) -> Reaction {
         let mut reaction = Reaction { needs_acknowledgement: data.is_probe, ..Reaction::default() };
         let was_writable = self.is_writable();
         self.window_end = self.window_end.max(data.window_end);
         if data.acknowledged > self.acknowledged {
-            self.outgoing.drain(..self.outgoing.len().min((data.acknowledged - self.acknowledged) as usize));
+            let bytes = self.outgoing.len().min((data.acknowledged - self.acknowledged) as usize);
+            self.outgoing.drain(..bytes);
+            self.windows.note_acknowledged(bytes, (self.sent - self.acknowledged) as usize, queue);
             (self.acknowledged, self.sent) = (data.acknowledged, self.sent.max(data.acknowledged));
             reaction.made_progress = true;
             reaction.events |= events_if(!was_writable && self.is_writable(), WRITABLE);
@@ -248,7 +279,7 @@ impl End {
         reaction.made_progress |=
             self.window_end <= self.acknowledged && self.options.user_timeout().is_none();
         if data.reports_gap && self.resent_from.replace(self.acknowledged) != Some(self.acknowledged) {
-            self.rewind();
+            self.sent = self.acknowledged;
         }
 
         if !data.bytes.is_empty() || data.has_fin {
@@ -307,12 +338,13 @@ mod tests {
                         probe
                     });
                 if random.random_ratio(2, 3) {
-                    let reaction = receiver.receive(data);
-                    assert!(receiver.incoming.len() <= receiver.options.receive_buffer());
+                    let reaction = receiver.receive(data, 0);
+                    assert!(receiver.incoming.len() <= receiver.receive_buffer());
                     received
                         .extend(receiver.incoming.drain(..random.random_range(0..=receiver.incoming.len())));
                     if reaction.needs_acknowledgement && random.random_ratio(2, 3) {
-                        sender.receive(Data { reports_gap: reaction.saw_gap, ..receiver.acknowledgement() });
+                        sender
+                            .receive(Data { reports_gap: reaction.saw_gap, ..receiver.acknowledgement() }, 0);
                     }
                 }
             }

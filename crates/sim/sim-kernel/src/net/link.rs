@@ -8,7 +8,7 @@ use fault_protocol::{Effect, HoldScope, Party, Rule};
 use rand::Rng;
 use sim_protocol::{HeldPackets, NodeIndex, Observed, Passage, SURVEY_BYTES, SentPacket, Transit};
 
-use super::EndId;
+use super::connection::{End, EndId};
 use super::udp::Datagram;
 use crate::Kernel;
 use crate::clock::{Nanos, nanos};
@@ -54,11 +54,34 @@ pub struct Data {
     pub reports_gap: bool,
 }
 
+/// A later segment replaces only one of its own kind, so that an acknowledgement does not replace data.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SegmentKind {
+    Handshake,
+    Data,
+    Acknowledgement,
+    Reset,
+}
+
+/// A sender and a receiver.
+type Direction = (NodeIndex, NodeIndex);
+
+/// What the last packet in one direction has met. TCP takes its timing from that, where Linux has estimates.
+#[derive(Clone, Copy, Default)]
+struct Trip {
+    /// No later packet overtakes it.
+    arrival: Nanos,
+    duration: Nanos,
+    /// The part of that time which was owed to a link's bandwidth.
+    queue: Nanos,
+}
+
 #[derive(Default)]
 pub struct Links {
     rules: Vec<Rule>,
-    /// When the last packet arrives on each link. No later one overtakes it.
-    last_arrival: BTreeMap<(NodeIndex, NodeIndex), Nanos>,
+    last_trips: BTreeMap<Direction, Trip>,
+    /// The last segment of each kind that the rules have dropped on its way to each end, unless a later one has passed.
+    dropped: BTreeMap<(EndId, SegmentKind), Packet>,
     /// When each standing link with a bandwidth is free again, by the first sender and receiver of its rule.
     busy_until: BTreeMap<[Option<Party>; 2], Nanos>,
     holds: BTreeMap<u64, Hold>,
@@ -75,6 +98,19 @@ enum Fate {
 }
 
 impl Links {
+    fn last_trip(&self, direction: Option<Direction>) -> Trip {
+        direction.and_then(|direction| self.last_trips.get(&direction)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn round_trip(&self, &End { node, peer_node, .. }: &End) -> Nanos {
+        self.last_trip(Some(node).zip(peer_node)).duration
+            + self.last_trip(peer_node.zip(Some(node))).duration
+    }
+
+    pub(super) fn queue(&self, end: &End) -> Nanos {
+        self.last_trip(Some(end.node).zip(end.peer_node)).queue
+    }
+
     fn rules_of(&self, [from, to]: [Party; 2]) -> impl Iterator<Item = &Rule> {
         self.rules.iter().filter(move |rule| rule.covers(from, to))
     }
@@ -88,11 +124,12 @@ impl Links {
         if self.rules_of(parties).any(is_lost) {
             return Fate::Dropped;
         }
-        let mut holds =
+        let holds =
             self.rules.iter().filter(|rule| rule.covers(parties[0], parties[1])).filter_map(Rule::hold);
-        let taker =
-            holds.find(|(id, scope)| self.holds.get_mut(id).is_some_and(|hold| hold.takes(*scope, packet)));
-        taker.map_or(Fate::Sent, |(id, _)| Fate::Held(id))
+        let takers =
+            holds.filter(|(id, scope)| self.holds.get_mut(id).is_some_and(|hold| hold.takes(*scope, packet)));
+        // Every hold must see the packet, to choose its connection.
+        takers.map(|(id, _)| id).min().map_or(Fate::Sent, Fate::Held)
     }
 
     /// What faults add to a packet's time.
@@ -102,27 +139,36 @@ impl Links {
     }
 }
 
-/// When a packet of this length has crossed its standing links, which it keeps busy.
+/// Whether the `rules` are such that no packet passes, and such that some may be dropped.
+fn obstacles(rules: &[Rule], [from, to]: [Party; 2]) -> (bool, bool) {
+    let effects = || rules.iter().filter(|rule| rule.covers(from, to)).map(|rule| rule.effect);
+    (
+        effects().any(|it| matches!(it, Effect::Cut)),
+        effects().any(|it| matches!(it, Effect::Cut | Effect::Loss(_))),
+    )
+}
+
+/// When a packet of this length has crossed its standing links, and when they had sent it. It keeps them busy until then.
 fn cross_standing_links(
     rules: &[Rule],
     busy_until: &mut BTreeMap<[Option<Party>; 2], Nanos>,
     [from, to]: [Party; 2],
     length: usize,
     now: Nanos,
-) -> Nanos {
+) -> (Nanos, Nanos) {
     let cross = |rule: &Rule| {
-        let Effect::Standing(link) = rule.effect else { return now };
+        let Effect::Standing(link) = rule.effect else { return (now, now) };
         let free = busy_until.entry([rule.from.first().copied(), rule.to.first().copied()]).or_default();
         *free = now.max(*free) + nanos(link.transmission_time(HEADER_BYTES + length));
-        *free + nanos(link.delay)
+        (*free + nanos(link.delay), *free)
     };
-    rules.iter().filter(|rule| rule.covers(from, to)).map(cross).max().unwrap_or(now)
+    rules.iter().filter(|rule| rule.covers(from, to)).map(cross).max().unwrap_or((now, now))
 }
 
 struct Hold {
     /// Connections with a lower number were open when the hold began.
     first_new_connection: u64,
-    chosen_connection: Option<u64>,
+    chosen_connections: BTreeMap<Direction, u64>,
     packets: Vec<Packet>,
 }
 
@@ -134,16 +180,29 @@ impl Hold {
             HoldScope::Link => true,
             HoldScope::OpenConnections => connection < self.first_new_connection,
             HoldScope::OneConnection => {
+                let direction = (packet.from, packet.to);
                 if packet.length() > 0 {
-                    self.chosen_connection.get_or_insert(connection);
+                    self.chosen_connections.entry(direction).or_insert(connection);
                 }
-                self.chosen_connection == Some(connection)
+                self.chosen_connections.get(&direction) == Some(&connection)
             }
         }
     }
 }
 
 impl Packet {
+    /// The end that it is for and its kind, if it is TCP's.
+    fn segment(&self) -> Option<(EndId, SegmentKind)> {
+        let Payload::Tcp(end, segment) = &self.payload else { return None };
+        let kind = match segment {
+            Segment::Syn { .. } | Segment::SynAck { .. } => SegmentKind::Handshake,
+            Segment::Data(data) if data.has_fin || !data.bytes.is_empty() => SegmentKind::Data,
+            Segment::Data(_) => SegmentKind::Acknowledgement,
+            Segment::Reset => SegmentKind::Reset,
+        };
+        Some((*end, kind))
+    }
+
     fn length(&self) -> usize {
         match &self.payload {
             Payload::Tcp(_, Segment::Data(Data { bytes, .. })) | Payload::Udp(Datagram { bytes, .. }) => {
@@ -161,11 +220,11 @@ impl Kernel {
         for (id, _) in rules.iter().filter_map(Rule::hold) {
             let new = || {
                 links.held.retain(|(other, _), _| *other != id);
-                Hold { first_new_connection, chosen_connection: None, packets: Vec::new() }
+                Hold { first_new_connection, chosen_connections: BTreeMap::new(), packets: Vec::new() }
             };
             links.holds.entry(id).or_insert_with(|| ended.remove(&id).unwrap_or_else(new));
         }
-        links.rules = rules;
+        let earlier = std::mem::replace(&mut links.rules, rules);
         for (id, hold) in ended {
             for packet in hold.packets {
                 let (sender, passage) = (packet.from, self.send_packet(packet, Observed::Release));
@@ -175,6 +234,20 @@ impl Kernel {
                     held.delivered_by = held.delivered_by.max(arrival);
                 }
             }
+        }
+        self.redeliver(&earlier);
+    }
+
+    /// Sends the last dropped segments again, wherever the `earlier` rules' cut or loss has ended.
+    fn redeliver(&mut self, earlier: &[Rule]) {
+        let Links { rules, dropped, .. } = &mut self.network.links;
+        let is_healed = |_: &_, packet: &mut Packet| {
+            let parties = [packet.from, packet.to].map(|node| self.nodes[node].spec.party);
+            let ((is_cut, may_drop), (was_cut, _)) = (obstacles(rules, parties), obstacles(earlier, parties));
+            !may_drop || was_cut && !is_cut
+        };
+        for (_, packet) in Vec::from_iter(dropped.extract_if(.., is_healed)) {
+            self.transmit(packet);
         }
     }
 
@@ -198,7 +271,7 @@ impl Kernel {
             let packet = Packet { from, to, payload: Payload::Probe };
             let fates = (0..count).map(|_| links.fate(parties, &packet, &mut self.random.surveys));
             let arrived = fates.filter(|fate| matches!(fate, Fate::Sent)).count() as u32;
-            let time = cross_standing_links(&links.rules, &mut BTreeMap::new(), parties, SURVEY_BYTES, 0)
+            let time = cross_standing_links(&links.rules, &mut BTreeMap::new(), parties, SURVEY_BYTES, 0).0
                 + links.delay(parties);
             transits
                 .push(Transit { arrived, time: Duration::from_nanos(time) + self.config.link_latency[0] });
@@ -243,9 +316,12 @@ impl Kernel {
         let (parties, is_unplugged) = ([from.party, to.party], from.is_offline || to.is_offline);
         let (links, random, state) =
             (&mut self.network.links, &mut self.random.network, &mut self.nodes[packet.from].state);
+        let segment = packet.segment().filter(|_| !is_unplugged);
+        segment.and_then(|segment| links.dropped.remove(&segment));
         match if is_unplugged { Fate::Dropped } else { links.fate(parties, &packet, random) } {
             Fate::Dropped => {
                 state.packets_dropped += 1;
+                links.dropped.extend(segment.map(|segment| (segment, packet)));
                 Passage::Dropped
             }
             Fate::Held(id) => {
@@ -256,7 +332,7 @@ impl Kernel {
                 Passage::Held
             }
             Fate::Sent => {
-                let crossed = cross_standing_links(
+                let (crossed, sent) = cross_standing_links(
                     &links.rules,
                     &mut links.busy_until,
                     parties,
@@ -266,10 +342,11 @@ impl Kernel {
                 let [least, most] = self.config.link_latency.map(nanos);
                 let due = (crossed + links.delay(parties))
                     .saturating_add(random.random_range(least..=most.max(least)));
-                let arrival = links.last_arrival.entry((packet.from, packet.to)).or_default();
-                *arrival = due.max(*arrival);
-                self.timers.set(*arrival, Timer::Arrival(Box::new(packet)));
-                Passage::ArrivesAt(Duration::from_nanos(*arrival))
+                let trip = links.last_trips.entry((packet.from, packet.to)).or_default();
+                let arrival = due.max(trip.arrival);
+                *trip = Trip { arrival, duration: arrival - self.now, queue: sent - self.now };
+                self.timers.set(arrival, Timer::Arrival(Box::new(packet)));
+                Passage::ArrivesAt(Duration::from_nanos(arrival))
             }
         }
     }

@@ -1,7 +1,7 @@
 //! TCP and UDP over IPv4 between nodes, and Unix stream sockets.
 //!
-//! Rules act on single packets, as on the real engine. So a cut loses acknowledgements too, and a heal is noticed only at the
-//! next retransmission.
+//! Rules act on single packets, as on the real engine. So a cut loses acknowledgements too, and its heal delivers each
+//! connection's last segments, so that TCP's back-off does not prolong it.
 
 mod addresses;
 mod capture;
@@ -10,18 +10,20 @@ mod info;
 mod link;
 mod options;
 mod outage;
+mod sent_pages;
 mod setup;
 mod streams;
 mod tcp;
 mod udp;
 mod unix;
+mod windows;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use sim_protocol::NodeIndex;
 
-pub use self::addresses::Ports;
+pub use self::addresses::{Ports, is_listening};
 pub use self::capture::ConnectionAddresses;
 pub use self::connection::EndId;
 pub use self::link::Packet;

@@ -13,9 +13,9 @@ use crate::files::{FileId, Kind};
 /// A level and a name.
 type Name = (i32, i32);
 
-/// Linux grows its buffers to about this size by itself, unless a program sets them.
-const DEFAULT_BUFFER: u64 = 2 << 20;
-const MAX_SET_BUFFER: u64 = 212_992;
+/// That of any socket but a TCP connection, whose buffers [grow](super::windows) unless a program sets them.
+const DEFAULT_BUFFER: u64 = 212_992;
+const MAX_SET_BUFFER: u64 = DEFAULT_BUFFER;
 const MIN_BUFFER: u64 = 4608;
 const MAX_KEEPALIVE_SECONDS: u64 = 32767;
 
@@ -80,12 +80,9 @@ impl Options {
         self.0.insert(name, if is_buffer { (2 * value.min(MAX_SET_BUFFER)).max(MIN_BUFFER) } else { value });
     }
 
-    pub fn send_buffer(&self) -> usize {
-        self.get((SOL_SOCKET, SO_SNDBUF)) as usize
-    }
-
-    pub fn receive_buffer(&self) -> usize {
-        self.get((SOL_SOCKET, SO_RCVBUF)) as usize
+    /// `SO_SNDBUF` or `SO_RCVBUF`, if the program has set it.
+    pub fn buffer(&self, name: i32) -> Option<usize> {
+        self.0.get(&(SOL_SOCKET, name)).map(|&bytes| bytes as usize)
     }
 
     pub fn user_timeout(&self) -> Option<Nanos> {
@@ -160,6 +157,12 @@ impl Kernel {
                 number(std::mem::take(&mut self.mailbox(file)?.error))
             }
             ((SOL_SOCKET, SO_ERROR), ..) => number(0),
+            ((SOL_SOCKET, SO_SNDBUF), _, State::Connected { end, .. }) => {
+                number(self.network.ends[end].send_buffer() as i32)
+            }
+            ((SOL_SOCKET, SO_RCVBUF), _, State::Connected { end, .. }) => {
+                number(self.network.ends[end].receive_buffer() as i32)
+            }
             ((SOL_SOCKET, SO_TYPE), _, State::Udp(_)) => number(SOCK_DGRAM),
             ((SOL_SOCKET, SO_PROTOCOL), _, State::Udp(_)) => number(IPPROTO_UDP),
             ((SOL_SOCKET, SO_TYPE), ..) => number(SOCK_STREAM),

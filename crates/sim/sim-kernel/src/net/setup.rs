@@ -79,7 +79,7 @@ impl Kernel {
                 }
                 self.socket_mut(file)?.state =
                     State::Listening { accepted: Default::default(), backlog: wanted };
-                self.note_listener(bound.map(|address| address.port()));
+                self.find_server(self.current.node);
             }
             _ => return fail(EINVAL),
         }
@@ -98,6 +98,8 @@ impl Kernel {
                 self.write_raw_address(&peer, address, length_address).map(|()| fd)
             };
         }
+        // A connection stays in the queue until there is a descriptor for it.
+        self.free_descriptor(0).ok_or(EMFILE)?;
         let State::Listening { accepted, .. } = &mut self.socket_mut(listener)?.state else {
             return fail(EINVAL);
         };

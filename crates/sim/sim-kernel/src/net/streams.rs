@@ -3,9 +3,10 @@
 use libc::*;
 
 use super::connection::{EndId, Phase, copy_out};
+use super::sent_pages::SentPages;
 use super::{Socket, State};
 use crate::Kernel;
-use crate::abi::{Buffers, Outcome, ensure, fail, only_flags, unsupported};
+use crate::abi::{Buffers, Outcome, Stop, ensure, fail, only_flags, unsupported};
 use crate::files::{ERROR, Events, HANGUP, PEER_HAS_SHUT, READABLE, Transfer, WRITABLE, events_if};
 
 // Offsets in a `msghdr`.
@@ -128,7 +129,14 @@ impl Kernel {
         if end.phase == Phase::Established {
             let length = end.room().min(total - done);
             let bytes = self.gather(&transfer.buffers, done, length)?;
+            let position = self.end_at(id).next_unwritten();
             self.end_at(id).outgoing.extend(&bytes);
+            if let Some((inode, offset)) = transfer.buffers.origin.filter(|_| length > 0)
+                && let Some(peer) = self.network.ends.get_mut(&id.peer())
+            {
+                let (positions, offset) = (position..position + length as u64, offset + done as u64);
+                peer.sent_pages.push_back(SentPages { positions, inode, offset });
+            }
             self.call_mut().progress += length;
             self.flush(id);
             if done + length == total {
@@ -157,14 +165,29 @@ impl Kernel {
 
     fn receive_from_peer(&mut self, transfer: &Transfer, id: EndId) -> Outcome {
         let (done, total, end) = (self.call().progress, transfer.buffers.length(), self.end_at(id));
+        let peeks = transfer.flags & MSG_PEEK != 0;
+        let awaits_more =
+            transfer.flags & MSG_WAITALL != 0 && end.incoming.len() < total && !end.is_input_over();
+        if peeks && awaits_more && !end.incoming.is_empty() {
+            let timeout = self.timeout_of(transfer.file, SO_RCVTIMEO);
+            // Whatever ends the wait, the call returns what there is.
+            if let Err(Stop::Blocked) = self.wait_for_file::<()>(transfer.file, transfer.may_wait(), timeout)
+            {
+                return Err(Stop::Blocked);
+            }
+        }
+        let end = self.end_at(id);
         if !end.incoming.is_empty() {
-            let bytes = copy_out(&end.incoming, 0, end.incoming.len().min(total - done));
+            let mut bytes = copy_out(&end.incoming, 0, end.incoming.len().min(total - done));
+            self.show_sent_pages(id, &mut bytes)?;
             self.scatter(&transfer.buffers, done, &bytes)?;
-            if transfer.flags & MSG_PEEK != 0 {
+            if peeks {
                 return Ok(bytes.len() as u64);
             }
+            let (now, round_trip) = (self.now, self.network.links.round_trip(&self.network.ends[&id]));
             let end = self.end_at(id);
             end.incoming.drain(..bytes.len());
+            end.windows.note_read(bytes.len(), now, round_trip);
             if end.phase == Phase::Established && end.has_window_to_announce() {
                 self.acknowledge(id, false, false);
             }

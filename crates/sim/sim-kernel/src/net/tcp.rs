@@ -88,8 +88,8 @@ impl Kernel {
             end.waiting_since = self.now;
         }
         let limit = end.options.user_timeout().map_or(Nanos::MAX, |timeout| end.waiting_since + timeout);
-        end.retransmit_timer =
-            Some(self.timers.set(limit.min(self.now + end.timeout()), Timer::Retransmit(id)));
+        let timeout = end.timeout(self.network.links.round_trip(end));
+        end.retransmit_timer = Some(self.timers.set(limit.min(self.now + timeout), Timer::Retransmit(id)));
     }
 
     pub(crate) fn on_retransmit_timer(&mut self, id: EndId) {
@@ -233,8 +233,9 @@ impl Kernel {
     }
 
     fn receive_data(&mut self, id: EndId, data: Data) {
+        let queue = self.network.links.queue(&self.network.ends[&id]);
         let end = self.end_at(id);
-        let reaction = end.receive(data);
+        let reaction = end.receive(data, queue);
         if !end.incoming.is_empty() && end.owner == Owner::Nobody
             || reaction.events == READABLE && end.is_read_shut && end.is_write_shut()
         {

@@ -141,7 +141,7 @@ impl Kernel {
         let Ok(Socket { state: State::Udp(mailbox), options, .. }) = self.socket_mut(file) else { return };
         if is_refusal {
             mailbox.error = ECONNREFUSED;
-        } else if mailbox.charged_bytes <= options.receive_buffer() {
+        } else if mailbox.charged_bytes <= options.get((SOL_SOCKET, SO_RCVBUF)) as usize {
             mailbox.charged_bytes += datagram.bytes.len() + OVERHEAD_BYTES;
             mailbox.queue.push_back(datagram);
         }

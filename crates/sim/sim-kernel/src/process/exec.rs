@@ -216,7 +216,7 @@ impl Kernel {
         };
         let stack = stack.bytes(STACK_TOP);
         let pointer = STACK_TOP - stack.len() as u64;
-        self.map_zeros(STACK_TOP - STACK_SIZE..STACK_TOP, PROT_READ | PROT_WRITE)?;
+        self.grow_stack(self.stack_limit().max(stack.len() as u64 + PAGE))?;
         self.write_bytes(pointer, &stack)?;
         let context = self.context();
         (context.rip, context.registers[RSP]) = (start, pointer);

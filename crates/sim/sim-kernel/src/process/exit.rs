@@ -32,6 +32,7 @@ impl Kernel {
 
     pub(super) fn remove_thread(&mut self, id: Pid) {
         self.end_call(id);
+        self.abandon_robust_mutexes(id);
         self.suspend(id, NEVER);
         let process = self.threads[id].process;
         self.threads.remove(id);
@@ -61,11 +62,14 @@ impl Kernel {
                 }
             }
         }
-        let is_server = self.nodes[node].server.take_if(|server| *server == pid).is_some();
+        let is_server = self.nodes[node].server.process.take_if(|server| *server == pid).is_some();
         if self.guests[&guest].first_process == pid {
             self.emit(Event::Exited { guest, exit });
         } else if is_server || self.nodes[node].spec.port.is_some() && matches!(exit, Exit::Signal(_)) {
             self.emit(Event::ChildExited { guest, exit, is_server });
+        }
+        if is_server {
+            self.find_server(node);
         }
         let Some(parent) = self.processes[pid].parent else { return self.reap(pid) };
         if super::signals::discards_children(&self.processes[parent].actions) {

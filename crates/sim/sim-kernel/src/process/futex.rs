@@ -81,7 +81,7 @@ impl Kernel {
     pub(super) fn futex_key(&self, address: u64, is_private: bool) -> FutexKey {
         if !is_private
             && let Some(area) = self.space().layout.areas.at(address)
-            && let Backing::Shared(object) = &area.backing
+            && let Backing::Shared { object, .. } = &area.backing
         {
             return FutexKey::Shared(object.base + address.wrapping_sub(area.origin));
         }

@@ -20,7 +20,7 @@ const ARCH_SET_FS: i32 = 0x1002;
 const ARCH_GET_FS: i32 = 0x1003;
 const ARCH_GET_CPUID: i32 = 0x1011;
 
-/// The soft and the hard limit of each resource. Only that on descriptors is enforced.
+/// The soft and the hard limit of each resource. Those on descriptors and on the stack are enforced.
 pub type Limits = [[u64; 2]; 16];
 
 pub fn default_limits() -> Limits {
@@ -46,12 +46,24 @@ impl Kernel {
         self.process().limits[RLIMIT_NOFILE as usize][0]
     }
 
+    pub(super) fn stack_limit(&self) -> u64 {
+        self.process().limits[RLIMIT_STACK as usize][0]
+    }
+
     pub(crate) fn prlimit(&mut self, pid: i32, resource: u32, new: u64, old: u64) -> Outcome {
         let pid = self.find_process(pid)?;
         let previous = *self.processes[pid].limits.get(resource as usize).ok_or(EINVAL)?;
         if new != 0 {
             let [soft, hard] = self.read_words(new)?;
             ensure(soft <= hard, EINVAL).and(ensure(hard <= previous[1], EPERM))?;
+            match resource {
+                RLIMIT_STACK if pid == self.current.process => self.grow_stack(soft)?,
+                RLIMIT_STACK => return unsupported("a change of another process's RLIMIT_STACK"),
+                RLIMIT_FSIZE | RLIMIT_CPU | RLIMIT_AS | RLIMIT_DATA if soft != RLIM_INFINITY => {
+                    return unsupported("a limit on the size of files, on CPU time or on memory");
+                }
+                _ => {}
+            }
             self.processes[pid].limits[resource as usize] = [soft, hard];
         }
         self.offer_words(old, previous).map(|()| 0)

@@ -7,6 +7,7 @@ mod frames;
 mod futex;
 mod identity;
 mod posix_timers;
+mod robust;
 mod signal_files;
 mod signals;
 mod sleep;
@@ -80,6 +81,7 @@ pub struct Thread {
     pub id_to_store: Option<u64>,
     /// The futex that is cleared when it exits, or 0.
     id_to_clear: u64,
+    robust: robust::RobustList,
     pub name: [u8; 16],
     signals: signals::ThreadSignals,
 }
@@ -99,6 +101,7 @@ impl Kernel {
             stall: Default::default(),
             id_to_store: None,
             id_to_clear: 0,
+            robust: Default::default(),
             name: identity::thread_name(program),
             signals: signals::ThreadSignals::blocking(mask),
         };
@@ -123,7 +126,7 @@ impl Kernel {
                 guest: process.guest,
                 program: OsStr::from_bytes(&process.program).to_owned(),
                 threads: process.threads.len() as u32,
-                is_server: self.nodes[node].server == Some(pid),
+                is_server: self.nodes[node].server.process == Some(pid),
                 catches_sigterm: process.actions[libc::SIGTERM as usize].has_handler(),
                 blocks_sigterm: process.threads.iter().any(blocks),
             }

@@ -47,7 +47,7 @@ impl Kernel {
     }
 
     pub(crate) fn timer_create(&mut self, clock: i32, event: u64, id_address: u64) -> Outcome {
-        let (clock, id) = (self.clock_by_id(clock)?, self.process().posix_timers.next_id);
+        let (clock, id) = (self.clock_for_timers(clock)?, self.process().posix_timers.next_id);
         let default = [id as u64, SIGALRM as u64 | (SIGEV_SIGNAL as u64) << 32, 0];
         let [value, how, thread] = if event == 0 { default } else { self.read_words(event)? };
         let (signal, notice, thread) = (how as i32, (how >> 32) as i32, Pid(thread as u32));

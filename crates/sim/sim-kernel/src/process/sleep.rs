@@ -4,9 +4,16 @@ use libc::*;
 
 use super::{Pid, SignalInfo};
 use crate::Kernel;
-use crate::abi::{Outcome, Restart, Stop, fail, time_words, unsupported};
-use crate::clock::{Clock, Deadline, MICROSECOND, NEVER, Nanos, SECOND};
+use crate::abi::{Outcome, Restart, Stop, ensure, fail, time_words, unsupported};
+use crate::clock::{Clock, Deadline, MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
 use crate::timers::{Timer, TimerKey};
+
+/// The period of Linux's usual timer interrupt, at which its coarse clocks advance.
+const JIFFY: Nanos = 4 * MILLISECOND;
+
+fn resolution(id: i32) -> Nanos {
+    if matches!(id, CLOCK_REALTIME_COARSE | CLOCK_MONOTONIC_COARSE) { JIFFY } else { 1 }
+}
 
 #[derive(Default)]
 pub struct Alarm {
@@ -21,18 +28,27 @@ impl Kernel {
     pub(crate) fn clock_by_id(&self, id: i32) -> Outcome<Option<Clock>> {
         match id {
             CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_TAI => Ok(Some(Clock::Wall)),
-            CLOCK_MONOTONIC | CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE | CLOCK_BOOTTIME => {
-                Ok(Some(Clock::Monotonic))
-            }
+            CLOCK_MONOTONIC | CLOCK_MONOTONIC_COARSE | CLOCK_BOOTTIME => Ok(Some(Clock::Monotonic)),
+            CLOCK_MONOTONIC_RAW => Ok(Some(Clock::Raw)),
             CLOCK_PROCESS_CPUTIME_ID | CLOCK_THREAD_CPUTIME_ID | ..0 => Ok(None),
             _ => fail(EINVAL),
         }
     }
 
+    /// As [`clock_by_id`](Self::clock_by_id), for a sleep or a timer. The raw and the coarse clocks can only be read.
+    pub(crate) fn clock_for_timers(&self, id: i32) -> Outcome<Option<Clock>> {
+        ensure(id != CLOCK_MONOTONIC_RAW && resolution(id) == 1, EOPNOTSUPP).and(self.clock_by_id(id))
+    }
+
+    pub(crate) fn clock_getres(&mut self, id: i32, address: u64) -> Outcome {
+        self.clock_by_id(id)?;
+        self.offer_words(address, [0, resolution(id)]).map(|()| 0)
+    }
+
     pub(crate) fn time_on(&mut self, id: i32) -> Outcome<Nanos> {
         let Some(clock) = self.clock_by_id(id)? else { return Ok(self.process().cpu_time) };
         self.note_clock_reading();
-        Ok(self.read_clock(clock))
+        Ok(self.read_clock(clock) / resolution(id) * resolution(id))
     }
 
     pub(crate) fn note_clock_reading(&mut self) {
@@ -56,7 +72,7 @@ impl Kernel {
     }
 
     pub(crate) fn clock_nanosleep(&mut self, id: i32, flags: i32, request: u64, remaining: u64) -> Outcome {
-        let Some(clock) = self.clock_by_id(id)? else {
+        let Some(clock) = self.clock_for_timers(id)? else {
             return unsupported("sleeping on a clock of CPU time");
         };
         let (time, is_absolute) = (self.read_time(request, 1)?, flags & TIMER_ABSTIME != 0);

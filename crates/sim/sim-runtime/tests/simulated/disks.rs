@@ -10,17 +10,21 @@ use crate::rig::{Programs, Rig, seconds};
 
 const NODE: NodeIndex = NodeIndex(0);
 
-/// What the file holds after the scene and a power loss, for 40 seeds.
 fn after_power_losses(scene: &str, path: &str) -> Vec<String> {
+    after_faults(scene, path, |rig| rig.run_for(seconds(1)))
+}
+
+/// What the file holds beside zeros, for 40 seeds, if the scene is `run` and then loses power.
+fn after_faults(scene: &str, path: &str, run: impl Fn(&mut Rig)) -> Vec<String> {
     let programs = Programs::build(&["scenes"]);
     let outcome = |seed| {
         let mut node = programs.node(0);
         node.disk.sync_latency = [Duration::from_millis(50); 2];
         let mut rig = Rig::new(&Config::new(seed), [node]);
         rig.spawn(0, Role::Store, scene);
-        rig.run_for(seconds(1));
+        run(&mut rig);
         rig.simulation.lose_power(NODE, seed).map(|evidence| assert!(evidence.confirmed)).unwrap();
-        String::from_utf8(rig.simulation.read_file(NODE, path, 0).unwrap()).unwrap()
+        String::from_utf8(rig.simulation.read_file(NODE, path, 0).unwrap()).unwrap().replace('\0', "")
     };
     Vec::from_iter(BTreeSet::from_iter((0..40).map(outcome)))
 }
@@ -28,6 +32,49 @@ fn after_power_losses(scene: &str, path: &str) -> Vec<String> {
 #[test]
 fn a_sync_saves_only_what_was_written_before_it_began() {
     assert_eq!(after_power_losses("scenes write_during_sync", "/data/log"), ["early", "early late"]);
+}
+
+#[test]
+fn a_sync_that_is_in_flight_at_a_power_loss_saves_nothing() {
+    assert_eq!(after_power_losses("scenes late_sync", "/data/pages"), ["newold", "oldold"]);
+}
+
+#[test]
+fn an_msync_or_a_write_with_o_dsync_saves_only_its_own_pages() {
+    let after = |how| after_power_losses(&format!("scenes partial_sync {how}"), "/data/pages");
+    assert_eq!(after("msync"), ["newnew", "oldnew"]);
+    assert_eq!(after("dsync"), ["newnew", "oldnew"]);
+    // The sync flushes the drive's cache, where a direct write is.
+    assert_eq!(after("direct"), ["newnew"]);
+    assert!(after("read-only").contains(&"oldold".to_owned()));
+}
+
+#[test]
+fn a_page_whose_msync_failed_is_saved_only_if_it_is_stored_to_again() {
+    let fail_a_sync = |rig: &mut Rig| {
+        let fault = DiskFault::Error { operation: DiskOperation::Sync, count: Some(1), any_of: Vec::new() };
+        rig.run_for(Duration::from_millis(100));
+        rig.simulation.inject_disk_fault(NODE, fault).unwrap();
+        rig.run_for(seconds(1));
+    };
+    for (how, expected) in [("store", "newold"), ("call", "newold"), ("child", "newold"), ("not", "oldold")] {
+        let scene = format!("scenes repeated_msync {how}");
+        assert_eq!(after_faults(&scene, "/data/pages", fail_a_sync), [expected], "{how}");
+    }
+}
+
+#[test]
+fn stores_to_a_mapping_are_written_back_within_a_minute() {
+    assert_eq!(after_faults("scenes mapped_stores", "/data/mapped", |rig| rig.run_for(seconds(61))), ["new"]);
+}
+
+#[test]
+fn no_name_moves_between_mounts_and_a_direct_transfer_must_be_aligned() {
+    let programs = Programs::build(&["scenes"]);
+    let printed = Rig::of(&programs, 1, 1).run(0, "scenes refusals");
+    let outcomes = Vec::from_iter(printed.lines().map(|line| line.rsplit_once(") ").unwrap().1));
+    let (crosses, invalid) = ("fails with Invalid cross-device link", "fails with Invalid argument");
+    assert_eq!(outcomes, [crosses, crosses, "= 0", invalid, invalid, invalid, "= 512", invalid, "= 0"]);
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn the_refused_calls_fail_as_on_an_older_or_smaller_kernel() {
     let programs = Programs::build(&["scenes"]);
     let mut rig = Rig::of(&programs, 1, 1);
     let later: Vec<u32> = (323..=334).chain(424..=470).collect();
-    let left_out = [237, 238, 239, 256, 279, 206, 253, 294, 300, 248, 249, 250, 317, 321, 298, 273, 274];
+    let left_out = [237, 238, 239, 256, 279, 206, 253, 294, 300, 248, 249, 250, 317, 321, 298, 274];
     let privileged =
         [165, 166, 161, 155, 167, 168, 169, 170, 171, 164, 227, 116, 272, 308, 101, 163, 172, 173];
     for (numbers, error) in [
@@ -55,6 +55,21 @@ fn the_refused_calls_fail_as_on_an_older_or_smaller_kernel() {
     assert!(rig.run(0, "scenes call 275 0 0 0 0").contains("Invalid argument"));
     assert!(rig.run(0, "scenes call 41 10 1 0 0").contains("Address family not supported"));
     assert_eq!(rig.run(0, "uname -r"), "4.2.0\n");
+}
+
+#[test]
+fn only_the_shared_mappings_that_exist_at_once_are_limited() {
+    let (programs, count) = (Programs::build(&["scenes"]), ((1 << 20) + 1).to_string());
+    assert_eq!(Rig::of(&programs, 1, 1).run(0, &format!("scenes many_mappings {count}")), count);
+}
+
+#[test]
+fn a_limit_that_is_not_enforced_ends_the_simulation() {
+    let programs = Programs::build(&[]);
+    for limit in ["--fsize", "--cpu", "--as", "--data"] {
+        let (failure, _) = failure(&programs, Config::new(1), &format!("prlimit {limit}=1000000000 true"));
+        assert!(matches!(&failure, Failure::Unsupported { call, .. } if call == "prlimit64"), "{failure}");
+    }
 }
 
 #[test]

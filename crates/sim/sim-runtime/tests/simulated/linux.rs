@@ -79,6 +79,16 @@ fn clocks_directories_limits_and_growing_memory() {
 }
 
 #[test]
+fn mapped_files_robust_mutexes_and_the_stacks_limit() {
+    behaves_as_on_linux("mappings", "", &[]);
+}
+
+#[test]
+fn sent_pages_unlinked_files_waiting_calls_and_coarse_clocks() {
+    behaves_as_on_linux("open_files", "", &[]);
+}
+
+#[test]
 fn reads_of_the_clock_from_a_rewritten_site() {
     behaves_as_on_linux("clock_reads", "", &[]);
 }

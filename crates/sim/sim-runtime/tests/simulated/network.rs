@@ -69,11 +69,11 @@ impl Echo {
 }
 
 #[test]
-fn a_healed_cut_is_noticed_at_the_next_retransmission() {
+fn a_cut_ends_with_its_heal_and_not_with_the_next_retransmission() {
     for (from, to) in [(CLIENT, SERVER), (SERVER, CLIENT)] {
         let mut echo = Echo::start(0, 0);
         // Retransmissions come after 0.2, 0.6, 1.4, 3.0 and 6.2 s.
-        echo.apply(from, to, Effect::Cut).send(10).heal_after(seconds(4)).expect(62, "ok");
+        echo.apply(from, to, Effect::Cut).send(10).heal_after(seconds(4)).expect(40, "ok");
         assert!(echo.rig.simulation.inspect(from).unwrap().packets_dropped >= 5);
         assert_eq!(echo.rig.simulation.inspect(to).unwrap().packets_dropped, 0);
     }
@@ -100,7 +100,69 @@ fn delays_holds_and_narrow_links_take_their_time() {
     echo.apply(CLIENT, SERVER, hold).send(10).heal_after(seconds(4)).expect(40, "ok");
     let link =
         StandingLink { delay: Duration::from_millis(100), bits_per_second: NonZeroU64::new(8_000_000) };
-    echo.apply(CLIENT, SERVER, Effect::Standing(link)).send(1_000_000).expect(11, "ok");
+    // A second for the bytes, one delay, and two round trips that the slow start loses.
+    echo.apply(CLIENT, SERVER, Effect::Standing(link)).send(1_000_000).expect(13, "ok");
+}
+
+#[test]
+fn a_far_link_carries_its_bandwidth() {
+    let programs = Programs::build(&["scenes"]);
+    for (delay, megabits) in [(1, 10), (40, 10), (120, 10), (400, 10), (120, 1)] {
+        let (mut rig, bits_per_second) = (Rig::of(&programs, 2, 1), NonZeroU64::new(megabits * 1_000_000));
+        let effect = Effect::Standing(StandingLink { delay: Duration::from_millis(delay), bits_per_second });
+        let rule = |[from, to]: [u16; 2]| Rule {
+            from: vec![Party::Node(NodeId(from))],
+            to: vec![Party::Node(NodeId(to))],
+            effect,
+        };
+        rig.simulation.set_rules(vec![rule([0, 1]), rule([1, 0])]).unwrap();
+        // Ten seconds' worth.
+        rig.spawn(SERVER.0, Role::Store, &format!("scenes source_server {}", megabits * 1_250_000));
+        rig.run_for(seconds(1));
+        let millis: u64 = rig.run(CLIENT.0, "scenes fetch").parse().unwrap();
+        // The handshake and the slow start take up to ten round trips.
+        assert!(
+            (10_000..10_700 + 20 * delay).contains(&millis),
+            "{millis} ms, at {delay} ms and {megabits} Mbit/s"
+        );
+    }
+}
+
+#[test]
+fn a_quiet_connection_soon_fills_when_its_peer_is_cut_off_or_paused() {
+    let programs = Programs::build(&["scenes"]);
+    let kib_taken = |fault: fn(&mut Simulation)| {
+        let mut rig = Rig::of(&programs, 2, 1);
+        rig.spawn(SERVER.0, Role::Store, "scenes echo_server");
+        rig.run_for(seconds(1));
+        let sender = rig.spawn(CLIENT.0, Role::Store, "scenes fill_socket");
+        rig.run_for(Duration::from_millis(500));
+        fault(&mut rig.simulation);
+        rig.await_exit(sender).unwrap();
+        rig.stdout(sender).parse::<u64>().unwrap()
+    };
+    let cut = |simulation: &mut Simulation| {
+        let [from, to] = [CLIENT, SERVER].map(|node| vec![Party::Node(NodeId(node.0))]);
+        simulation.set_rules(vec![Rule { from, to, effect: Effect::Cut }]).unwrap();
+    };
+    assert_eq!([kib_taken(cut), kib_taken(|simulation| simulation.pause(SERVER).unwrap())], [84, 212]);
+}
+
+#[test]
+fn a_hold_of_one_connection_takes_one_in_each_direction() {
+    let programs = Programs::build(&["scenes"]);
+    let mut rig = Rig::of(&programs, 3, 1);
+    let (effect, party) =
+        (Effect::Hold { id: 1, scope: HoldScope::OneConnection }, |id| Party::Node(NodeId(id)));
+    rig.simulation
+        .set_rules(vec![Rule { from: vec![party(0)], to: vec![party(1), party(2)], effect }])
+        .unwrap();
+    rig.spawn(0, Role::Store, "scenes source_server 10");
+    rig.run_for(seconds(1));
+    let held = [1, 2].map(|node| rig.spawn(node, Role::Store, "scenes fetch"));
+    rig.run_for(seconds(1));
+    assert_eq!(rig.run(1, "scenes fetch"), "0");
+    assert!(held.iter().all(|guest| !rig.exits.contains_key(guest)));
 }
 
 #[test]

@@ -78,3 +78,11 @@ async fn a_power_loss_and_a_wipe_restart_the_monotonic_clock_and_the_boot_id_and
         assert_eq!((after[1] < before[1], nodes.file("/dev/shm/id") != id), (is_reboot, is_reboot));
     }
 }
+
+#[test]
+fn a_clocks_rate_leaves_the_raw_clock_alone() {
+    let programs = Programs::build(&["scenes"]);
+    let mut rig = crate::rig::Rig::of(&programs, 1, 1);
+    rig.simulation.set_clock_rate(MACHINE, -50).unwrap();
+    assert_eq!(rig.run(0, "scenes raw_second"), "2000");
+}

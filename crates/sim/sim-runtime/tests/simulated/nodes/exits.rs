@@ -14,6 +14,7 @@ async fn each_crash_is_reported_once_with_the_process_that_had_it() {
         (format!("{server} kill -SEGV $!; sleep 100"), vec![(Server, signal("SIGSEGV"))]),
         (format!("{server} kill -SEGV $!; wait; exit 1"), vec![(Command, signal("SIGSEGV"))]),
         (format!("{server} kill -KILL $!; sleep 100"), vec![(Server, signal("SIGKILL"))]),
+        ("exec scenes inherited_port".to_owned(), vec![(Server, ExitStatus::Code(1))]),
         (format!("{server} kill $!; sleep 100"), vec![]),
         (format!("{server} bash -c 'kill -ABRT $$'; sleep 100"), vec![(Helper, signal("SIGABRT"))]),
         (format!("{server} false; bash -c 'kill $$'; sleep 100"), vec![]),

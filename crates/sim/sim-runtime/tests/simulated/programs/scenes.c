@@ -123,6 +123,66 @@ static void mapped_stores(void) {
     strcpy(map, "old"), msync(map, 3, MS_SYNC), strcpy(map, "new"), pause();
 }
 
+// A synced file of two pages, each of which begins with "old".
+static int two_pages(void) {
+    int fd = open("pages", O_RDWR | O_CREAT, 0600);
+    ftruncate(fd, 8192), pwrite(fd, "old", 3, 0), pwrite(fd, "old", 3, 4096), fsync(fd);
+    return fd;
+}
+
+// With syncs of 50 ms, its last one is under way at 1 s.
+static void late_sync(void) {
+    int fd = two_pages();
+    usleep(925000), pwrite(fd, "new", 3, 0), fsync(fd), pause();
+}
+
+// Changes both pages, and syncs the second alone, in the way that the argument names.
+static void partial_sync(void) {
+    static _Alignas(512) char sector[512] = "new";
+    int fd = two_pages(), is_read_only = !strcmp(arguments[2], "read-only");
+    char *map = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0), byte;
+    if (!strcmp(arguments[2], "direct")) write(open("pages", O_RDWR | O_DIRECT), sector, 512);
+    else strcpy(map, "new"), pread(fd, &byte, 1, 0);
+    if (!strcmp(arguments[2], "dsync")) pwrite(open("pages", O_RDWR | O_DSYNC), "new", 3, 4096), pause();
+    strcpy(map + 4096, "new");
+    if (is_read_only) map = mmap(NULL, 8192, PROT_READ, MAP_SHARED, open("pages", O_RDONLY), 0);
+    msync(map + 4096, 3, MS_SYNC), pause();
+}
+
+// Its msync at 200 ms is to fail. It then puts the same bytes in the page again, as the argument says, and repeats the sync.
+static void repeated_msync(void) {
+    int fd = two_pages(), ends[2];
+    volatile char *map = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    usleep(200000), strcpy((char *)map, "new"), pipe(ends), write(ends[1], "n", 1);
+    if (!msync((void *)map, 3, MS_SYNC)) exit(1);
+    if (!strcmp(arguments[2], "store")) *map = 'n';
+    if (!strcmp(arguments[2], "call")) read(ends[0], (void *)map, 1);
+    if (!strcmp(arguments[2], "child")) IN_CHILD(map = mmap(NULL, 3, PROT_WRITE, MAP_SHARED, fd, 0), *map = 'n');
+    msync((void *)map, 3, MS_SYNC), pause();
+}
+
+// Prints the errno of each call that a node's mounts or its disk refuse.
+static void refusals(void) {
+    static _Alignas(512) char bytes[1024];
+    int fd = open("/tmp/draft", O_RDWR | O_CREAT | O_DIRECT, 0600);
+    mkdir("/tmp/inner", 0700);
+    SHOW(rename("/tmp/draft", "/data/draft")), SHOW(link("/tmp/draft", "/var/draft")), SHOW(rename("/tmp/draft", "/tmp/inner/draft"));
+    SHOW(pwrite(fd, bytes, 100, 0)), SHOW(pwrite(fd, bytes, 512, 100)), SHOW(pwrite(fd, bytes + 1, 512, 0)), SHOW(pwrite(fd, bytes, 512, 512));
+    SHOW(pread(fd, bytes, 100, 0)), SHOW(pread(fd, bytes, 100, 1024));
+}
+
+static void many_mappings(void) {
+    long count = 0;
+    for (void *map; count < number(2) && (map = mmap(NULL, 1, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0)) != MAP_FAILED; count++) munmap(map, 1);
+    printf("%ld", count);
+}
+
+// Prints how many milliseconds a sleep of a second takes on the raw clock.
+static void raw_second(void) {
+    long began = nanoseconds(CLOCK_MONOTONIC_RAW);
+    sleep(1), printf("%ld", (nanoseconds(CLOCK_MONOTONIC_RAW) - began) / 1000000);
+}
+
 // Appends 8 KiB to a file and syncs it, and then renames the file.
 static void save(void) {
     static char block[8192];
@@ -133,15 +193,65 @@ static void save(void) {
     else rename("state.tmp", "state"), dprintf(1, "saved in %ld s", (nanoseconds(CLOCK_MONOTONIC) - began) / 1000000000);
 }
 
-static void echo_server(void) {
+static int listen_for_echoes(void) {
     int listener = socket(AF_INET, SOCK_STREAM, 0);
     bind(listener, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7)}, sizeof(struct sockaddr_in));
     listen(listener, 8);
+    return listener;
+}
+
+// A supervisor opens the port and hands it to a server, which fails.
+static void inherited_port(void) {
+    int listener = listen_for_echoes();
+    if (!fork()) usleep(100000), exit(1);
+    close(listener), pause();
+}
+
+static int connect_for_echoes(void) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    connect(fd, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7), {inet_addr("198.18.0.1")}}, sizeof(struct sockaddr_in));
+    return fd;
+}
+
+// Connects to n1, and after a second sends 2 KiB every 10 ms. It prints how many KiB the socket took before it was full.
+static void fill_socket(void) {
+    static char record[2048];
+    int fd = connect_for_echoes(), kib = 0;
+    for (sleep(1); send(fd, record, sizeof record, MSG_DONTWAIT) == sizeof record; usleep(10000)) kib += 2;
+    printf("%d", kib);
+}
+
+// Answers each connection with so many bytes.
+static void source_server(void) {
+    for (int listener = listen_for_echoes(), fd;; close(fd)) fd = accept(listener, NULL, NULL), write(fd, calloc(1, number(2)), number(2));
+}
+
+// Reads all that n1 sends, and prints how many milliseconds that took.
+static void fetch(void) {
+    static char bytes[1 << 16];
+    long began = nanoseconds(CLOCK_MONOTONIC);
+    for (int fd = connect_for_echoes(); read(fd, bytes, sizeof bytes) > 0;) {}
+    printf("%ld", (nanoseconds(CLOCK_MONOTONIC) - began) / 1000000);
+}
+
+static void echo_server(void) {
+    int listener = listen_for_echoes();
     for (char bytes[1 << 16];;) {
         int fd = accept(listener, NULL, NULL);
         for (long count; (count = read(fd, bytes, sizeof bytes)) > 0;) write(fd, bytes, count);
         close(fd);
     }
+}
+
+// Reads while it writes, since the sockets' buffers don't hold a long message and its echo.
+static long exchange(int fd, char *sent, char *received, long length) {
+    long written = 0, got = 0;
+    for (long count; written < length; written += count > 0 ? count : 0) {
+        if (written && await(fd, POLLIN | POLLOUT) == POLLIN && (count = read(fd, received + got, length - got)) > 0) got += count;
+        if ((count = send(fd, sent + written, length - written, MSG_DONTWAIT)) < 0 && errno != EAGAIN) return -1;
+    }
+    long count = recv(fd, received + got, length ? length - got : 1, MSG_WAITALL);
+    return count > 0 ? got + count : count;
 }
 
 // echo_client HOST USER_TIMEOUT_MS KEEPALIVE_S. For each number on its input it sends so many bytes and reads them
@@ -158,8 +268,8 @@ static void echo_client(void) {
     for (long length, is_connected = 0; scanf("%ld", &length) == 1; is_connected = 1) {
         long began = nanoseconds(CLOCK_MONOTONIC), count = -1;
         for (long index = 0; index < length; index++) sent[index] = below(256);
-        if ((is_connected || !connect(fd, found->ai_addr, found->ai_addrlen)) && write(fd, sent, length) >= 0)
-            count = recv(fd, received, length ? length : 1, MSG_WAITALL);
+        if (is_connected || !connect(fd, found->ai_addr, found->ai_addrlen))
+            count = length || write(fd, sent, 0) >= 0 ? exchange(fd, sent, received, length) : -1;
         const char *outcome = count < 0 ? strerror(errno) : !count ? "closed" : memcmp(sent, received, length) ? "garbled" : "ok";
         dprintf(1, "%ld %s\n", (nanoseconds(CLOCK_MONOTONIC) - began) / 1000000, outcome);
     }
@@ -190,6 +300,7 @@ int main(int length, char **list) {
 #define SCENE(name) if (!strcmp(list[1], #name)) return name(), 0
     SCENE(lost_update); SCENE(write_during_sync); SCENE(mapped_stores); SCENE(save); SCENE(echo_server); SCENE(echo_client);
     SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm); SCENE(ticker);
-    SCENE(counted_wait); SCENE(stale_check); SCENE(busy_locks);
+    SCENE(counted_wait); SCENE(stale_check); SCENE(busy_locks); SCENE(late_sync); SCENE(partial_sync); SCENE(repeated_msync);
+    SCENE(refusals); SCENE(many_mappings); SCENE(raw_second); SCENE(inherited_port); SCENE(fill_socket); SCENE(source_server); SCENE(fetch);
     return 2;
 }
