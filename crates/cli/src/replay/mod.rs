@@ -35,6 +35,8 @@ use crate::version::BUILD;
 
 pub use self::until::command_to_look;
 
+const INTERRUPTED: &str = "the replay was interrupted";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The folder of a run that was made with `--engine simulated`.
@@ -93,9 +95,10 @@ pub fn run(Arguments { folder, out, looking }: Arguments, output: Output) -> Res
             let Some(look) = &look else {
                 let options = Options::default();
                 let result =
-                    simulated::conduct(&copy, &RunId::random(), &options, &replay_dir, &mut interrupts)
-                        .await?;
-                return anyhow::Ok((Some(result), None));
+                    simulated::conduct(&copy, &RunId::random(), &options, &replay_dir, &mut interrupts).await;
+                // The signal has cancelled the replay, so it would differ from its run.
+                anyhow::ensure!(!interrupts.has_had_signal, INTERRUPTED);
+                return anyhow::Ok((Some(result?), None));
             };
             let findings = look_until_interrupt(look, &replay_dir, interrupts).await?;
             let has_ended = findings.stopped_at.is_none() && findings.error.is_none();
@@ -150,7 +153,7 @@ async fn look_until_interrupt(look: &Look, run_dir: &RunDir, mut interrupts: Int
     let gdb = OptionFuture::from(look.gdb.as_ref().map(async |gdb| gdb.await_stop().map(|()| gdb).await));
     tokio::select! {
         findings = &mut inspecting => findings,
-        () = interrupts.next() => anyhow::bail!("the replay was interrupted"),
+        () = interrupts.next() => anyhow::bail!(INTERRUPTED),
         // From here on Ctrl-C is gdb's. The replay ends soon after gdb does.
         Some(gdb) = gdb => tokio::try_join!(inspecting, gdb.run()).map(|(findings, ())| findings),
     }

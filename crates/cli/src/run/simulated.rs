@@ -58,6 +58,8 @@ pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) ->
     let interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
     let inputs = Inputs::new(BUILD, plan, options.on_failure);
     let pinned = options.parent_of_simulations.pin(inputs, run_dir).await?;
+    // The supervisor's own warnings go only to its log.
+    pinned.bundle.warn_of_other_builds(&pinned.inputs.plan.store);
     let Some(meter) = &options.code_coverage else {
         return conduct_and_examine(&pinned, id, options, run_dir, interrupts).await;
     };

@@ -405,16 +405,23 @@ impl RoleId {
 /// The folder of a bundle that holds its images, each by its digest. It is not under `/files`.
 pub(crate) const IMAGES: &str = ".images";
 
+/// What a bundle has in place of a hash, for a folder that is empty.
+pub(crate) const EMPTY_FOLDER: Hash = Hash::from_bytes([0; 32]);
+
 /// Each file's place under the nodes' `/files`, and its content's hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle(pub(crate) BTreeMap<RelativePath, Hash>);
 
 impl Bundle {
+    pub(crate) fn files(&self) -> impl Iterator<Item = (&RelativePath, &Hash)> {
+        self.0.iter().filter(|(_, hash)| **hash != EMPTY_FOLDER)
+    }
+
     /// A digest of each shipped file or folder, by name. A file's is its plain hash, as `b3sum` prints it.
     pub fn digests(&self) -> BTreeMap<String, String> {
         let mut folders = BTreeMap::<&str, Hasher>::new();
         let mut digests = BTreeMap::new();
-        for (path, hash) in &self.0 {
+        for (path, hash) in self.files() {
             let mut parts = path.parts();
             let (name, digest) = match (parts.next().unwrap_or_default(), parts.next()) {
                 (file, None) => (file, *hash),

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use blake3::{Hash, Hasher};
 use futures::future::try_join_all;
+use tracing::warn;
 use walkdir::WalkDir;
 
-use crate::request::IMAGES;
+use crate::request::{EMPTY_FOLDER, IMAGES};
 use crate::{Agent, Bundle, RelativePath};
 
 impl Bundle {
@@ -37,14 +38,25 @@ impl Bundle {
 
     /// One bundle with the content of all, for filling a cache.
     pub fn union<'a>(all: impl IntoIterator<Item = &'a Bundle>) -> Bundle {
-        let by_hash = |hash: &Hash| (hash.to_string().parse().expect("a hash is a plain name"), *hash);
-        Bundle(all.into_iter().flat_map(|bundle| bundle.0.values()).map(by_hash).collect())
+        let by_hash =
+            |(_, hash): (_, &Hash)| (hash.to_string().parse().expect("a hash is a plain name"), *hash);
+        Bundle(all.into_iter().flat_map(Bundle::files).map(by_hash).collect())
     }
 
     /// A digest of the files' contents, unless there is none.
     pub fn digest(&self) -> Option<String> {
-        let hashes = Vec::from_iter(self.0.values().flat_map(|hash| *hash.as_bytes()));
+        let hashes = Vec::from_iter(self.files().flat_map(|(_, hash)| *hash.as_bytes()));
         (!hashes.is_empty()).then(|| blake3::hash(&hashes).to_string())
+    }
+
+    /// Names each file or folder that is not the one which the `store`'s plan was saved with.
+    pub fn warn_of_other_builds(&self, store: &plan::Store) {
+        for (name, digest) in self.digests() {
+            if let Some(saved) = store.digests.get(&name).filter(|saved| **saved != digest) {
+                let name = store.shipped().get(&name).map_or(name, |path| path.display().to_string());
+                warn!("{name} is not the build that this plan was saved with, whose BLAKE3 hash was {saved}");
+            }
+        }
     }
 
     /// The room that those files take on each machine. Any that can't be read are for `ship` to report.
@@ -108,10 +120,15 @@ fn hash_all(shipped: &BTreeMap<String, PathBuf>) -> anyhow::Result<Vec<Hashed>> 
         let name: RelativePath = name.parse()?;
         for entry in WalkDir::new(root).follow_links(true) {
             let entry = entry.with_context(|| format!("can't ship {}", root.display()))?;
-            if entry.file_type().is_file() {
-                let name = name.join(&RelativePath::within(root, entry.path())?);
-                files.push(Hashed { name, hash: hash(entry.path())?, source: entry.into_path() });
-            }
+            let hash = match entry.file_type() {
+                kind if kind.is_file() => hash(entry.path())?,
+                kind if kind.is_dir() && entry.path().read_dir().is_ok_and(|mut it| it.next().is_none()) => {
+                    EMPTY_FOLDER
+                }
+                _ => continue,
+            };
+            let name = name.join(&RelativePath::within(root, entry.path())?);
+            files.push(Hashed { name, hash, source: entry.into_path() });
         }
     }
     Ok(files)

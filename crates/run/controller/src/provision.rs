@@ -11,7 +11,6 @@ use history::NodeId;
 use plan::{ByteSize, FaultKind, Plan, Topology};
 use sandbox::Ability;
 use tokio::time::timeout;
-use tracing::warn;
 
 use crate::abilities::{ability_for, require_abilities, standing_needs};
 use crate::disk_needs::disk_needed;
@@ -143,12 +142,8 @@ impl Setup<'_> {
 
         let machines = agents.iter().map(|agent| agent.machine().clone()).collect();
         let setup_notes = notes.to_vec();
-        for (name, saved) in std::mem::replace(&mut plan.store.digests, bundle.digests()) {
-            if plan.store.digests.get(&name).is_some_and(|digest| *digest != saved) {
-                let name = plan.store.shipped().get(&name).map_or(name, |path| path.display().to_string());
-                warn!("{name} is not the build that this plan was saved with, whose BLAKE3 hash was {saved}");
-            }
-        }
+        bundle.warn_of_other_builds(&plan.store);
+        plan.store.digests = bundle.digests();
         let run_spec = RunSpec {
             ran_as: Default::default(),
             plan,

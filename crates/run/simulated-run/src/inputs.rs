@@ -48,7 +48,7 @@ pub struct Pinned {
     version: u32,
     pub inputs: Inputs,
     /// The hashes that the copies had when they were made.
-    pub(crate) bundle: Bundle,
+    pub bundle: Bundle,
     #[serde(skip)]
     folder: PathBuf,
 }

@@ -19,6 +19,7 @@ mod probes;
 mod process;
 mod roles;
 mod simulator;
+mod start_time;
 mod supervisor;
 mod system_files;
 mod trace_log;

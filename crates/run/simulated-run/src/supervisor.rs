@@ -25,7 +25,9 @@ use crate::agent::SimulatedAgent;
 use crate::probes::Attached;
 use crate::process::Report;
 use crate::trace_log::{STEP, TraceLog, lists_calls};
-use crate::{Experiment, Pinned, assigned, cores, experiment, inspection, simulator, system_files};
+use crate::{
+    Experiment, Pinned, assigned, cores, experiment, inspection, simulator, start_time, system_files,
+};
 
 /// The least real time between two statuses that tell of no new phase or failure.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -94,8 +96,10 @@ fn start_threads(run: RunId, run_dir: RunDir, options: SupervisorOptions) -> Res
 async fn conduct(run: RunId, run_dir: RunDir, mut pinned: Pinned, simulator: Simulator) -> Result<()> {
     pinned.inputs.time_limits_reached.clone().map_or_else(time_limit::record, time_limit::follow);
     let (plan, on_failure) = (&pinned.inputs.plan, pinned.inputs.on_failure);
+    let usual = Config::new(plan.seed);
+    let start_time = start_time::after_saved_disks(usual.start_time, &plan.store, &run_dir);
     let spec = ClusterSpec {
-        config: Config { lists_calls: lists_calls(), ..Config::new(plan.seed) },
+        config: Config { lists_calls: lists_calls(), start_time, ..usual },
         shipped: Default::default(),
         logs: run_dir.logs(),
     };

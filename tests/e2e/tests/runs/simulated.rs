@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use e2e::{Outcome, Setup, faultline, output, printed};
 use nix::sys::signal::Signal;
@@ -201,6 +201,36 @@ fn a_run_that_was_cancelled_is_cancelled_at_the_same_moment_in_its_replay() {
 }
 
 #[test]
+fn an_interrupted_replay_is_not_compared_with_its_run() {
+    let outcome = simulated("workload = { rate = 100, duration = '1s' }").finish();
+    let (inputs, out) = (outcome.folder().join("simulation/inputs.json"), outcome.beside("replay"));
+    // This replay would go on for hours, so the signal can't come too late.
+    let mut pinned: Value = serde_json::from_slice(&fs::read(&inputs).unwrap()).unwrap();
+    pinned["inputs"]["plan"]["workload"]["duration"] = "10h".into();
+    fs::write(inputs, pinned.to_string()).unwrap();
+    let mut command = faultline();
+    command.args(["replay", "--json", "--out"]).args([&out, &outcome.folder()]);
+    let replay = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    e2e::wait_until("the replay's first node", || out.join("logs/n1.log").exists());
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(replay.id() as i32), Signal::SIGINT).unwrap();
+    let said: Value = serde_json::from_slice(&replay.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(said["error"], "the replay was interrupted");
+}
+
+#[test]
+fn a_saved_plan_warns_of_a_shipped_file_that_has_changed() {
+    let setup =
+        simulated("store.ship = ['faultline-refstore', 'note']\nworkload = { rate = 100, duration = '1s' }");
+    fs::write(setup.path("note"), "first").unwrap();
+    let outcome = setup.finish();
+    fs::write(outcome.beside("note"), "second").unwrap();
+    let mut again = faultline();
+    again.arg("run").arg(outcome.folder().join("plan.toml")).arg("--out").arg(outcome.beside("again"));
+    let said = String::from_utf8(again.output().unwrap().stderr).unwrap();
+    assert!(said.contains("note is not the build that this plan was saved with"), "{said}");
+}
+
+#[test]
 fn an_interrupted_run_reports_its_failure_without_replaying_it() {
     let run = simulated("vars.bug = 'follower-reads'\nworkload = { rate = 200, duration = '10h' }").start();
     e2e::wait_until("a violation", || run.folder().join("confirmed.json").exists());
@@ -257,6 +287,17 @@ fn a_store_starts_from_the_disks_that_a_simulated_run_saved() {
     second.assert_pass();
     assert!(second.result.run_verdict.keys().total > first.result.run_verdict.keys().total);
     assert_replays(&second);
+}
+
+#[test]
+fn a_run_from_saved_disks_begins_after_their_last_change() {
+    let script = "touch /data/now; [ /data/later -nt /data/now ] && exit 1
+        (sleep 2; touch /data/later) &";
+    let load = "workload = { rate = 100, duration = '3s' }";
+    let first = starting_with(script, &format!("tester.save_disks = true\n{load}")).finish();
+    first.assert_pass();
+    let disks = first.folder().join("disks/final");
+    starting_with(script, &format!("store.start_from = {disks:?}\n{load}")).finish().assert_pass();
 }
 
 /// What `faultline doctor` says of simulating the plan.

@@ -38,7 +38,11 @@ impl Cache {
     /// each is hashed again.
     pub fn lacking(&self, bundle: &Bundle) -> HashSet<Hash> {
         let hash_of = |path| std::io::Result::Ok(Hasher::new().update_reader(File::open(path)?)?.finalize());
-        bundle.0.values().filter(|hash| hash_of(self.path(hash)).ok() != Some(**hash)).copied().collect()
+        bundle
+            .files()
+            .map(|(_, hash)| *hash)
+            .filter(|hash| hash_of(self.path(hash)).ok() != Some(*hash))
+            .collect()
     }
 
     /// Adds a file as an upload would, and returns its path.
@@ -75,12 +79,16 @@ impl Cache {
             let first = name.parts().next().context("a shipped file has no name")?;
             top.insert(first.to_owned(), folder.join(first));
             let path = name.under(folder);
-            let parents = || path.ancestors().skip(1).take_while(|parent| parent.starts_with(folder));
+            let is_file = *hash != crate::request::EMPTY_FOLDER;
+            let parents =
+                || path.ancestors().skip(is_file.into()).take_while(|parent| parent.starts_with(folder));
             parents().take(1).try_for_each(fs::create_dir_all)?;
             parents()
                 .try_for_each(|parent| fs::set_permissions(parent, fs::Permissions::from_mode(0o755)))?;
-            fs::hard_link(self.path(hash), &path).with_context(|| format!("can't install {name}"))?;
-            File::open(&path)?.set_modified(SystemTime::now())?;
+            if is_file {
+                fs::hard_link(self.path(hash), &path).with_context(|| format!("can't install {name}"))?;
+                File::open(&path)?.set_modified(SystemTime::now())?;
+            }
         }
         Ok(top)
     }
@@ -134,5 +142,30 @@ impl Images {
             .with_context(|| format!("can't unpack the image {digest}"))?;
         unpacked.insert(wanted, image.clone());
         Ok(image)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Shipment;
+
+    #[test]
+    fn a_shipped_folders_empty_folders_are_installed_and_leave_its_digest_alone() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (app, cache) = (
+            scratch.path().join("app"),
+            Cache { team: "one".parse().unwrap(), folder: scratch.path().join("cache") },
+        );
+        let bundle = || Shipment::of(&[("app".to_owned(), app.clone())].into()).unwrap().bundle();
+        fs::create_dir(&app).and_then(|()| fs::write(app.join("settings"), "text")).unwrap();
+        cache.put(b"text").unwrap();
+        let digests = bundle().digests();
+        fs::create_dir_all(app.join("plugins/none")).unwrap();
+        assert!(cache.lacking(&bundle()).is_empty() && bundle().digests() == digests);
+        let installed = cache.install(&bundle(), &scratch.path().join("files")).unwrap();
+        assert!(
+            installed["app"].join("plugins/none").is_dir() && installed["app"].join("settings").is_file()
+        );
     }
 }
