@@ -119,6 +119,7 @@ impl Kernel {
         let (node, random) = (&mut self.nodes[index], &mut self.random.nodes);
         node.clocks.reboot(self.now, random.random_range(UPTIME_AT_BOOT));
         node.boot_id = random.random();
+        node.ports.end_time_waits();
         self.empty_memory(index);
     }
 

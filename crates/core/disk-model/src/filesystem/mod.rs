@@ -121,9 +121,14 @@ impl<S: Storage> FileSystem<S> {
 
     /// An inode's path from the root, with no leading slash.
     pub fn path(&self, ino: Ino) -> String {
+        String::from_utf8_lossy(&self.path_bytes(ino)).into_owned()
+    }
+
+    /// The same exactly, since a name need not be UTF-8.
+    pub fn path_bytes(&self, ino: Ino) -> Vec<u8> {
         let mut names: Vec<_> = self.lineage(ino).map(|ino| &self.inode(ino).name[..]).collect();
         names.reverse();
-        String::from_utf8_lossy(&names.join(&b'/')).into_owned()
+        names.join(&b'/')
     }
 
     pub fn lookup(&self, directory: Ino, name: &[u8]) -> Result<Ino> {

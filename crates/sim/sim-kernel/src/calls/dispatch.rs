@@ -128,7 +128,7 @@ impl Kernel {
             Sysno::pwrite64 => self.write(ia, Buffers::one(b, c), Some(d)),
             Sysno::writev => self.write(ia, self.read_iovecs(b, c)?, None),
             Sysno::pwritev => self.write(ia, self.read_iovecs(b, c)?, Some(d)),
-            Sysno::close => self.close(ia),
+            Sysno::close => self.close_and_linger(ia),
             Sysno::dup => self.dup(ia, false, 0),
             Sysno::dup2 if ia == ib => self.file_at(ia).map(|_| ia as u64),
             Sysno::dup2 => self.dup3(ia, ib, 0),

@@ -28,6 +28,9 @@ pub struct Call {
     pub file: Option<FileId>,
     /// The same, for `poll` and `select`.
     pub polled: Vec<FileId>,
+    pub lingers_for: Option<crate::net::EndId>,
+    /// The lock on a range of a file that it waits for.
+    pub lock: Option<crate::fs::Lock>,
     pub futex: Option<FutexKey>,
     pub sync: crate::fs::SyncState,
     pub awaited_signals: u64,

@@ -176,7 +176,11 @@ impl Kernel {
         }
         match self.place_of(target)? {
             place if self.is_directory(&place) => fail(EISDIR),
-            Place::Disk(inode) => self.resize(inode, size as u64).map(|()| 0),
+            Place::Disk(inode) => {
+                let is_named = matches!(target, Target::Path { .. });
+                self.check_permission(&Place::Disk(inode), if is_named { W_OK } else { 0 })?;
+                self.resize(inode, size as u64).map(|()| 0)
+            }
             place => fail(if place.host_path().is_some() { EROFS } else { EINVAL }),
         }
     }

@@ -1,4 +1,4 @@
-//! Advisory locks: `flock`, and those of `fcntl` on ranges. A deadlock between processes is not detected.
+//! Advisory locks: `flock`, and those of `fcntl` on ranges.
 
 use std::ops::Range;
 
@@ -11,6 +11,8 @@ use crate::files::{FileId, Kind};
 use crate::process::Pid;
 
 const END: u64 = i64::MAX as u64 + 1;
+/// Linux follows a chain of waiting processes no further.
+const MAX_DEADLOCK_LENGTH: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Owner {
@@ -21,7 +23,7 @@ enum Owner {
 }
 
 #[derive(Clone)]
-struct Lock {
+pub struct Lock {
     /// The file's device and number.
     file: (u64, u64),
     owner: Owner,
@@ -101,9 +103,23 @@ impl Kernel {
             .min_by_key(|held| held.range.start)
     }
 
+    /// Whether the process that holds this lock back waits, perhaps through others, for the process that wants it.
+    fn would_deadlock(&self, lock: &Lock) -> bool {
+        let awaited_by = |owner: &Owner| {
+            let &Owner::Process(pid) = owner else { return None };
+            let mut calls =
+                self.processes[pid].threads.iter().filter_map(|&id| self.threads[id].call.as_ref());
+            let wanted = calls.find_map(|call| call.lock.as_ref().filter(|it| it.owner == *owner))?;
+            Some(self.conflict_with(wanted)?.owner)
+        };
+        let chain = std::iter::successors(self.conflict_with(lock).map(|held| held.owner), awaited_by);
+        matches!(lock.owner, Owner::Process(_)) && chain.take(MAX_DEADLOCK_LENGTH).any(|it| it == lock.owner)
+    }
+
     fn acquire(&mut self, lock: Lock, may_wait: bool) -> Outcome {
         if self.conflict_with(&lock).is_some() {
-            ensure(may_wait, EAGAIN)?;
+            ensure(may_wait, EAGAIN).and(ensure(!self.would_deadlock(&lock), EDEADLK))?;
+            self.call_mut().lock = Some(lock);
             self.nodes[self.current.node].locks.waiters.push(self.current.thread);
             return self.wait(Restart::IfAsked);
         }

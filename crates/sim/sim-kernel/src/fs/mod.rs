@@ -27,7 +27,7 @@ use sim_protocol::NodeIndex;
 pub use self::damage::UnreadDamage;
 pub use self::durability::SyncState;
 pub use self::fixed::HostFiles;
-pub use self::locks::Locks;
+pub use self::locks::{Lock, Locks};
 pub use self::paths::{Target, Viewer, join};
 pub use self::volumes::Volumes;
 

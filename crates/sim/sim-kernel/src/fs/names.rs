@@ -17,11 +17,16 @@ fn writable(place: &Place) -> Outcome<Inode> {
 }
 
 impl Kernel {
+    /// A directory whose entries are about to change.
+    fn changeable(&self, directory: &Place) -> Outcome<Inode> {
+        self.check_permission(directory, W_OK).and(writable(directory))
+    }
+
     pub(super) fn create(&mut self, walk: &Walk, verb: &str, kind: Kind, mode: u32) -> Outcome<Inode> {
         ensure(walk.found.is_none(), EEXIST)?;
         ensure(!walk.ends_with_slash || kind == Kind::Directory, ENOENT)?;
         let (parent, umask) = (
-            writable(&walk.parent)?,
+            self.changeable(&walk.parent)?,
             if matches!(kind, Kind::Symlink(_)) { 0 } else { self.process().umask },
         );
         let operation = self.operation(parent, verb, &[(parent.ino, Some(&walk.name))]);
@@ -51,7 +56,7 @@ impl Kernel {
             (AT_REMOVEDIR, false) => return fail(ENOTDIR),
             _ => ensure(walk.name != b".", EINVAL).and(ensure(walk.is_entry(), ENOTEMPTY))?,
         }
-        let parent = writable(&walk.parent)?;
+        let parent = self.changeable(&walk.parent)?;
         let operation = self.operation(
             parent,
             if flags == 0 { "unlink" } else { "rmdir" },
@@ -67,7 +72,7 @@ impl Kernel {
         let from = self.walk(self.viewer(), &path, flags != 0 || path.ends_with(b"/"))?;
         let (source, walk) = (self.existing(&from)?, self.walk_at(to.0, to.1, false)?);
         ensure(walk.found.is_none(), EEXIST).and(ensure(!walk.ends_with_slash, ENOENT))?;
-        let (parent, inode) = (writable(&walk.parent)?, writable(&source).map_err(|_| EXDEV)?);
+        let (parent, inode) = (self.changeable(&walk.parent)?, writable(&source).map_err(|_| EXDEV)?);
         let directory = if self.is_directory(&source) { &source } else { &from.parent };
         ensure(self.mount_of(directory) == self.mount_of(&walk.parent), EXDEV)?;
         ensure(!self.is_directory(&source), EPERM)?;
@@ -81,7 +86,7 @@ impl Kernel {
         let (from, to) = (self.walk_at(from.0, from.1, false)?, self.walk_at(to.0, to.1, false)?);
         ensure(from.is_entry() && to.is_entry(), EBUSY)?;
         ensure(self.mount_of(&from.parent) == self.mount_of(&to.parent), EXDEV)?;
-        let (old_parent, new_parent) = (writable(&from.parent)?, writable(&to.parent)?);
+        let (old_parent, new_parent) = (self.changeable(&from.parent)?, self.changeable(&to.parent)?);
         let source = from.found.as_ref().ok_or(ENOENT)?;
         let (moved, replaced) = (writable(source)?, to.found.as_ref().map(writable).transpose()?);
         let (moves_directory, exchanges) = (self.is_directory(source), flags == RENAME_EXCHANGE);

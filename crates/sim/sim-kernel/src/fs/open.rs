@@ -57,6 +57,8 @@ impl Kernel {
         ensure(flags & O_PATH != 0 || self.link_target(place).is_none(), ELOOP)?;
         ensure(flags & O_PATH != 0 || self.status_of(place).mode & S_IFMT != S_IFSOCK, ENXIO)?;
         ensure(!is_directory || !writes && flags & O_CREAT == 0, EISDIR)?;
+        let reads = flags & O_ACCMODE != O_WRONLY && flags & O_PATH == 0;
+        self.check_permission(place, if reads { R_OK } else { 0 } | if writes { W_OK } else { 0 })?;
         ensure(
             !writes || !matches!(place.content(), Some(Content::HostFile { .. } | Content::Text(_))),
             EROFS,

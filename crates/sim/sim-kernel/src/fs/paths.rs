@@ -94,9 +94,10 @@ impl Kernel {
             Place::Fixed(fixed) => return fixed.path.clone(),
             &Place::Disk(inode) => inode,
         };
-        let path = self.fs_of(inode).path(inode.ino);
-        let (top, rest) = path.split_at(path.find('/').unwrap_or(path.len()));
-        [MOUNTS.iter().find(|mount| mount.2 == top).map_or("", |mount| mount.0), rest].concat().into_bytes()
+        let path = self.fs_of(inode).path_bytes(inode.ino);
+        let (top, rest) = path.split_at(path.iter().position(|&byte| byte == b'/').unwrap_or(path.len()));
+        [MOUNTS.iter().find(|mount| mount.2.as_bytes() == top).map_or("", |mount| mount.0).as_bytes(), rest]
+            .concat()
     }
 
     fn child(&mut self, viewer: Viewer, directory: &Place, name: &[u8]) -> Option<Place> {
@@ -119,6 +120,7 @@ impl Kernel {
         while let Some(next) = names.pop() {
             name = next;
             ensure(self.is_directory(&here), ENOTDIR).and(ensure(name.len() <= MAX_NAME, ENAMETOOLONG))?;
+            self.check_permission(&here, if viewer.process.is_some() { X_OK } else { 0 })?;
             if name == b".." {
                 here = above.pop().unwrap_or(here);
             } else if name != b"." {
@@ -220,6 +222,7 @@ impl Kernel {
     pub(crate) fn chdir(&mut self, target: Target) -> Outcome {
         let place = self.place_of(target)?;
         ensure(self.is_directory(&place), ENOTDIR)?;
+        self.check_permission(&place, X_OK)?;
         self.hold_place(&place);
         let previous = std::mem::replace(&mut self.process_mut().directory, place);
         self.release_place(&previous);

@@ -1,4 +1,4 @@
-//! Files' attributes. Permissions are kept and reported, and only `execve` enforces them.
+//! Files' attributes. Every file on a disk is the guests' own, so only its owner's permissions count.
 
 use std::time::Duration;
 
@@ -118,9 +118,16 @@ impl Kernel {
         .map(|()| 0)
     }
 
+    /// `wanted` is a set of `R_OK`, `W_OK` and `X_OK`.
+    pub(super) fn check_permission(&self, place: &Place, wanted: i32) -> Outcome<()> {
+        let &Place::Disk(inode) = place else { return Ok(()) };
+        ensure(i32::from(self.inode(inode).attributes.mode >> 6) & wanted == wanted, EACCES)
+    }
+
     pub(crate) fn access(&mut self, target: Target, wanted: i32) -> Outcome {
         ensure(wanted & !(R_OK | W_OK | X_OK) == 0, EINVAL)?;
         let place = self.place_of(target)?;
+        self.check_permission(&place, wanted)?;
         ensure(
             wanted & W_OK == 0
                 || matches!(place.content(), None | Some(Content::Device(_) | Content::Descriptor(_))),

@@ -7,17 +7,36 @@ use std::ops::Range;
 use libc::*;
 use sim_protocol::NodeIndex;
 
+use super::connection::{End, Phase};
+use super::options::Options;
 use super::{Socket, State};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure};
+use crate::clock::{Nanos, SECOND};
 use crate::files::{FileId, Kind};
 
 pub const ANY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
+/// A node's processes have no privilege, so they can't bind a lower one.
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+const TIME_WAIT: Nanos = 60 * SECOND;
+
+/// Whether a socket has `SO_REUSEADDR`, and whether it has `SO_REUSEPORT`.
+type Reuse = [bool; 2];
+
+fn reuse(options: &Options) -> Reuse {
+    [SO_REUSEADDR, SO_REUSEPORT].map(|name| options.get((SOL_SOCKET, name)) != 0)
+}
+
+fn overlap(one: Ipv4Addr, other: Ipv4Addr) -> bool {
+    one == other || one.is_unspecified() || other.is_unspecified()
+}
 
 #[derive(Default)]
 pub struct Ports {
     bound: BTreeMap<u16, Vec<(Ipv4Addr, FileId)>>,
+    /// Until when the accepted connections that this node was the first to close keep their address, in TIME-WAIT.
+    time_waits: BTreeMap<(SocketAddrV4, Reuse), Nanos>,
     next_ephemeral: u16,
 }
 
@@ -28,6 +47,15 @@ impl Ports {
             self.next_ephemeral = (self.next_ephemeral + 1) % EPHEMERAL_PORTS.len() as u16;
             Some(EPHEMERAL_PORTS.start + self.next_ephemeral).filter(|port| !self.bound.contains_key(port))
         })
+    }
+
+    pub(super) fn begin_time_wait(&mut self, end: &End, now: Nanos) {
+        self.time_waits.retain(|_, until| *until > now);
+        self.time_waits.insert((end.local, reuse(&end.options)), now + TIME_WAIT);
+    }
+
+    pub fn end_time_waits(&mut self) {
+        self.time_waits.clear();
     }
 
     pub fn release(&mut self, port: u16, file: FileId) {
@@ -85,15 +113,32 @@ impl Kernel {
     /// Fails if another socket's use of the address excludes this one's.
     pub(super) fn check_address_is_free(&self, file: FileId, address: SocketAddrV4) -> Outcome<()> {
         let socket = self.socket_in(file)?;
-        let both_have =
-            |other: &Socket, name| [socket, other].iter().all(|it| it.options.get((SOL_SOCKET, name)) != 0);
+        let [reuses_address, reuses_port] = reuse(&socket.options);
         let conflicts = self.sockets_on(self.current.node, address.port()).any(|(ip, other_file, other)| {
-            let overlaps = ip == *address.ip() || ip.is_unspecified() || address.ip().is_unspecified();
+            let [shares_address, shares_port] = reuse(&other.options);
             let may_share =
-                both_have(other, SO_REUSEPORT) || both_have(other, SO_REUSEADDR) && !is_listening(other);
-            other_file != file && other.is_udp() == socket.is_udp() && overlaps && !may_share
+                reuses_port && shares_port || reuses_address && shares_address && !is_listening(other);
+            other_file != file
+                && other.is_udp() == socket.is_udp()
+                && overlap(ip, *address.ip())
+                && !may_share
         });
         ensure(!conflicts, EADDRINUSE)
+    }
+
+    /// Whether a connection that an earlier listener accepted keeps the address from this socket, as it does from a server
+    /// that restarts with no `SO_REUSEADDR`.
+    fn is_kept_by_connection(&self, socket: &Socket, address: SocketAddrV4) -> bool {
+        let ends = self
+            .ends_of(self.current.node)
+            .filter(|(id, end)| id.is_accepted() && end.phase != Phase::Closed);
+        let time_waits = self.node().ports.time_waits.iter().filter(|(_, until)| **until > self.now);
+        let users =
+            ends.map(|(_, end)| (end.local, reuse(&end.options))).chain(time_waits.map(|(user, _)| *user));
+        let own = reuse(&socket.options);
+        users
+            .filter(|(local, _)| local.port() == address.port() && overlap(*local.ip(), *address.ip()))
+            .any(|(_, theirs)| !(own[0] && theirs[0] || own[1] && theirs[1]))
     }
 
     pub(super) fn bind_to(&mut self, file: FileId, mut address: SocketAddrV4) -> Outcome<()> {
@@ -108,6 +153,10 @@ impl Kernel {
         )?;
         if address.port() == 0 {
             address.set_port(self.node_mut().ports.ephemeral().ok_or(EADDRINUSE)?);
+        } else {
+            ensure(address.port() >= FIRST_UNPRIVILEGED_PORT, EACCES)?;
+            let socket = self.socket_in(file)?;
+            ensure(socket.is_udp() || !self.is_kept_by_connection(socket, address), EADDRINUSE)?;
         }
         self.check_address_is_free(file, address)?;
         self.node_mut().ports.bound.entry(address.port()).or_default().push((ip, file));

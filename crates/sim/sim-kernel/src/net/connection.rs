@@ -15,6 +15,7 @@ use super::sent_pages::SentPages;
 use super::windows::Windows;
 use crate::clock::{MILLISECOND, Nanos, SECOND};
 use crate::files::{ERROR, Events, FileId, HANGUP, PEER_HAS_SHUT, READABLE, WRITABLE, events_if};
+use crate::process::Pid;
 use crate::timers::TimerKey;
 
 const MIN_TIMEOUT: Nanos = 200 * MILLISECOND;
@@ -27,6 +28,10 @@ pub struct EndId(pub u64);
 impl EndId {
     pub fn connection(self) -> u64 {
         self.0 / 2
+    }
+
+    pub fn is_accepted(self) -> bool {
+        self.0 % 2 == 1
     }
 
     pub fn peer(self) -> EndId {
@@ -72,6 +77,10 @@ pub struct End {
     pub window_end: u64,
     /// The position of this end's FIN, once its direction has been shut.
     fin: Option<u64>,
+    /// Whether that was before the peer's FIN came.
+    pub is_first_to_close: bool,
+    /// The thread whose `close` waits until all has been acknowledged.
+    pub lingerer: Option<Pid>,
     /// The position from which it last sent again because of a reported gap.
     resent_from: Option<u64>,
 
@@ -125,6 +134,8 @@ impl End {
             sent: 0,
             window_end: 0,
             fin: None,
+            is_first_to_close: false,
+            lingerer: None,
             resent_from: None,
             incoming: VecDeque::new(),
             sent_pages: VecDeque::new(),
@@ -153,6 +164,7 @@ impl End {
     }
 
     pub fn shut_write(&mut self) {
+        self.is_first_to_close |= !self.has_peers_fin;
         self.fin.get_or_insert(self.next_unwritten());
     }
 

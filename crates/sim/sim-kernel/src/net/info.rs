@@ -1,4 +1,4 @@
-//! `TCP_INFO`, which gRPC reads of each connection. The state is true. There is no congestion control, so the rest is fixed.
+//! `TCP_INFO`, which gRPC reads of each connection. The state is true, and the rest is fixed.
 
 use super::State;
 use super::connection::{End, Phase};

@@ -7,6 +7,7 @@ mod addresses;
 mod capture;
 mod connection;
 mod info;
+mod linger;
 mod link;
 mod options;
 mod outage;

@@ -43,9 +43,7 @@ fn describe(name: Name) -> Option<(Shape, u64)> {
         (IPPROTO_TCP, TCP_KEEPINTVL) => (Shape::Number, 75),
         (IPPROTO_TCP, TCP_KEEPCNT) => (Shape::Number, 9),
         (IPPROTO_TCP, TCP_MAXSEG) => (Shape::Number, 1448),
-        (IPPROTO_TCP, TCP_USER_TIMEOUT | TCP_DEFER_ACCEPT | TCP_FASTOPEN | TCP_NOTSENT_LOWAT) => {
-            (Shape::Number, 0)
-        }
+        (IPPROTO_TCP, TCP_USER_TIMEOUT | TCP_DEFER_ACCEPT | TCP_FASTOPEN) => (Shape::Number, 0),
         _ => return None,
     })
 }

@@ -90,6 +90,8 @@ impl Kernel {
         let listener = self.file_of_call(fd)?;
         ensure(flags & !TYPE_FLAGS == 0, EINVAL)
             .and(ensure(!self.socket_in(listener)?.is_udp(), EOPNOTSUPP))?;
+        // A connection stays in the queue until there is a descriptor for it.
+        self.free_descriptor(0).ok_or(EMFILE)?;
         if self.socket_in(listener)?.is_unix {
             let (fd, peer) = self.accept_unix(listener, flags)?;
             return if address == 0 {
@@ -98,8 +100,6 @@ impl Kernel {
                 self.write_raw_address(&peer, address, length_address).map(|()| fd)
             };
         }
-        // A connection stays in the queue until there is a descriptor for it.
-        self.free_descriptor(0).ok_or(EMFILE)?;
         let State::Listening { accepted, .. } = &mut self.socket_mut(listener)?.state else {
             return fail(EINVAL);
         };

@@ -249,7 +249,14 @@ impl Kernel {
             self.acknowledge(id, false, reaction.saw_gap);
         }
         self.notify_owner(id, reaction.events);
-        if self.end_at(id).has_peers_fin && self.end_at(id).is_fin_acknowledged() {
+        if self.end_at(id).is_fin_acknowledged() {
+            self.end_linger(id);
+        }
+        let end = &self.network.ends[&id];
+        if end.has_peers_fin && end.is_fin_acknowledged() {
+            if end.is_first_to_close && id.is_accepted() {
+                self.nodes[end.node].ports.begin_time_wait(end, self.now);
+            }
             self.close_end(id, 0);
         }
     }
@@ -272,6 +279,7 @@ impl Kernel {
 
     /// Ends the connection, and sends nothing. What has been received can still be read.
     fn close_end(&mut self, id: EndId, error: i32) {
+        self.end_linger(id);
         let Some(end) = self.network.ends.get_mut(&id) else { return };
         self.timers.cancel(&mut end.retransmit_timer);
         self.timers.cancel(&mut end.idle_timer);
@@ -295,7 +303,7 @@ impl Kernel {
         self.on_idle_timer(id);
     }
 
-    fn ends_of(&self, node: NodeIndex) -> impl Iterator<Item = (EndId, &End)> {
+    pub(super) fn ends_of(&self, node: NodeIndex) -> impl Iterator<Item = (EndId, &End)> {
         self.network.ends.iter().filter(move |(_, end)| end.node == node).map(|(&id, end)| (id, end))
     }
 

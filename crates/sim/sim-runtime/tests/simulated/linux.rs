@@ -84,7 +84,7 @@ fn mapped_files_robust_mutexes_and_the_stacks_limit() {
 }
 
 #[test]
-fn sent_pages_unlinked_files_waiting_calls_and_coarse_clocks() {
+fn sent_pages_unlinked_files_waiting_calls_permissions_and_coarse_clocks() {
     behaves_as_on_linux("open_files", "", &[]);
 }
 

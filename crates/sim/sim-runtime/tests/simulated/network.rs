@@ -149,6 +149,39 @@ fn a_quiet_connection_soon_fills_when_its_peer_is_cut_off_or_paused() {
 }
 
 #[test]
+fn a_killed_servers_connections_keep_its_port_for_a_minute_or_until_a_reboot() {
+    for is_power_loss in [false, true] {
+        let mut echo = Echo::start(0, 0);
+        echo.rig.simulation.kill(SERVER).unwrap();
+        echo.rig.run_for(seconds(1));
+        echo.rig.simulation.kill(CLIENT).unwrap();
+        echo.rig.run_for(seconds(59));
+        assert_eq!(echo.rig.run(SERVER.0, "scenes bind_port 7000"), "Address already in use");
+        match is_power_loss {
+            true => assert!(echo.rig.simulation.lose_power(SERVER, 1).unwrap().confirmed),
+            false => echo.rig.run_for(seconds(2)),
+        }
+        assert_eq!(echo.rig.run(SERVER.0, "scenes bind_port 7000"), "bound");
+        assert_eq!(echo.rig.run(SERVER.0, "scenes bind_port 1023"), "Permission denied");
+    }
+}
+
+#[test]
+fn a_close_that_lingers_waits_for_the_peer_or_for_its_time() {
+    for (cut_seconds, tenths) in [(2, "15"), (9, "50")] {
+        let mut echo = Echo::start(0, 0);
+        let closer = echo.rig.spawn(CLIENT.0, Role::Store, "scenes lingering_close");
+        echo.rig.run_for(Duration::from_millis(550));
+        echo.apply(CLIENT, SERVER, Effect::Cut)
+            .heal_after(seconds(cut_seconds))
+            .rig
+            .await_exit(closer)
+            .unwrap();
+        assert_eq!(echo.rig.stdout(closer), tenths);
+    }
+}
+
+#[test]
 fn a_hold_of_one_connection_takes_one_in_each_direction() {
     let programs = Programs::build(&["scenes"]);
     let mut rig = Rig::of(&programs, 3, 1);
@@ -177,7 +210,7 @@ fn a_paused_node_acknowledges_and_answers_once_it_is_resumed() {
 #[test]
 fn a_kill_closes_connections_and_a_reset_resets_them() {
     let mut echo = Echo::start(0, 0);
-    assert_eq!(echo.rig.simulation.inspect(SERVER).unwrap().listening_ports, [7]);
+    assert_eq!(echo.rig.simulation.inspect(SERVER).unwrap().listening_ports, [7000]);
     assert_eq!(echo.rig.simulation.kill(SERVER).unwrap(), 1);
     assert_eq!(echo.rig.simulation.inspect(SERVER).unwrap().listening_ports, [0; 0]);
     echo.send(0).expect(0, "closed");

@@ -56,7 +56,14 @@ impl Nodes {
         for (id, configuration) in (0..).map(NodeId).zip(configurations) {
             let disk = programs.node(0).disk;
             cluster
-                .add_node(NodeSpec { id, configuration, disk, port: Some(7), cores: None, log_bytes: None })
+                .add_node(NodeSpec {
+                    id,
+                    configuration,
+                    disk,
+                    port: Some(7000),
+                    cores: None,
+                    log_bytes: None,
+                })
                 .unwrap();
         }
         Nodes { cluster, logs, _programs: programs }

@@ -1,4 +1,4 @@
-// What a descriptor, a socket or a waiting call keeps of a file, and the coarse clocks.
+// What a descriptor, a socket or a waiting call keeps of a file, who may use a file, and the coarse clocks.
 #include "report.h"
 #include <sys/sendfile.h>
 #include <sys/timerfd.h>
@@ -56,6 +56,32 @@ static void waiting_calls(void) {
     SHOW(IN_CHILD(setrlimit(RLIMIT_NOFILE, &(struct rlimit){1, 1}), SHOW(accept(listener, NULL, NULL)))), SHOW(readiness(listener));
 }
 
+// A node's processes have no privilege.
+static void permissions(void) {
+    mkdir("own", 0777), chmod("own", 0777), chdir("own");
+    if (!getuid()) setuid(65534);
+    mkdir("\xff", 0700), chdir("\xff"), mkdir("inner", 0700);
+    int fd = TRY(open("inner/file", O_RDWR | O_CREAT, 0400));
+    TRY(open("inner/file", O_WRONLY)), TRY(open("inner/file", O_RDONLY | O_TRUNC)), TRY(open("inner/file", O_RDONLY));
+    SHOW(truncate("inner/file", 1)), SHOW(ftruncate(fd, 1)), SHOW(access("inner/file", W_OK));
+    fchmod(fd, 0200), TRY(open("inner/file", O_RDONLY)), TRY(open("inner/file", O_PATH));
+    chmod("inner", 0500), TRY(creat("inner/other", 0600)), SHOW(unlink("inner/file")), SHOW(rename("inner/file", "moved"));
+    chmod("inner", 0600), SHOW(access("inner/file", F_OK)), SHOW(chdir("inner")), chmod("inner", 0700);
+}
+
+// Each of two processes holds one byte and waits for the other's. The later one is refused, and gives way.
+static void deadlock(void) {
+    int fd = open("locked", O_RDWR | O_CREAT, 0600), ends[2];
+    struct flock first = {F_WRLCK, SEEK_SET, 0, 1}, second = {F_WRLCK, SEEK_SET, 1, 1};
+    char byte;
+    pipe(ends), fcntl(fd, F_SETLK, &first);
+    pid_t child = fork();
+    if (!child) fcntl(fd, F_SETLK, &second), write(ends[1], "", 1), _exit(fcntl(fd, F_SETLKW, &first) ? errno : 0);
+    read(ends[0], &byte, 1);
+    int error = fcntl(fd, F_SETLKW, &second) ? errno : 0;
+    close(fd), SHOW(error + (status_of(child) >> 8) == EDEADLK);
+}
+
 static void coarse_clocks(void) {
     int repeats = 0;
     for (int round = 0; round < 100; round++) repeats += nanoseconds(CLOCK_MONOTONIC_COARSE) == nanoseconds(CLOCK_MONOTONIC_COARSE);
@@ -69,5 +95,5 @@ int main(void) {
     bind(listener, (struct sockaddr *)&address, sizeof address), listen(listener, 8);
     getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address});
     connect_pair(), far = accept(listener, NULL, NULL);
-    sent_pages(), unlinked_file(), waiting_calls(), coarse_clocks();
+    sent_pages(), unlinked_file(), waiting_calls(), deadlock(), coarse_clocks(), SHOW(IN_CHILD(permissions()));
 }

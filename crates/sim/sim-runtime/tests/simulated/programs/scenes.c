@@ -193,9 +193,15 @@ static void save(void) {
     else rename("state.tmp", "state"), dprintf(1, "saved in %ld s", (nanoseconds(CLOCK_MONOTONIC) - began) / 1000000000);
 }
 
+static void bind_port(void) {
+    struct sockaddr_in address = {AF_INET, htons(number(2))};
+    printf(bind(socket(AF_INET, SOCK_STREAM, 0), (struct sockaddr *)&address, sizeof address) ? "%m" : "bound");
+}
+
 static int listen_for_echoes(void) {
     int listener = socket(AF_INET, SOCK_STREAM, 0);
-    bind(listener, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7)}, sizeof(struct sockaddr_in));
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+    bind(listener, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7000)}, sizeof(struct sockaddr_in));
     listen(listener, 8);
     return listener;
 }
@@ -209,7 +215,7 @@ static void inherited_port(void) {
 
 static int connect_for_echoes(void) {
     int fd = socket(AF_INET, SOCK_STREAM, 0);
-    connect(fd, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7), {inet_addr("198.18.0.1")}}, sizeof(struct sockaddr_in));
+    connect(fd, (struct sockaddr *)&(struct sockaddr_in){AF_INET, htons(7000), {inet_addr("198.18.0.1")}}, sizeof(struct sockaddr_in));
     return fd;
 }
 
@@ -219,6 +225,14 @@ static void fill_socket(void) {
     int fd = connect_for_echoes(), kib = 0;
     for (sleep(1); send(fd, record, sizeof record, MSG_DONTWAIT) == sizeof record; usleep(10000)) kib += 2;
     printf("%d", kib);
+}
+
+// Connects to n1, and after a second closes with a linger of 5 s. It prints how many tenths of a second that took.
+static void lingering_close(void) {
+    int fd = connect_for_echoes();
+    setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 5}, sizeof(struct linger)), sleep(1);
+    long began = nanoseconds(CLOCK_MONOTONIC);
+    close(fd), printf("%ld", (nanoseconds(CLOCK_MONOTONIC) - began) / 100000000);
 }
 
 // Answers each connection with so many bytes.
@@ -260,7 +274,7 @@ static void echo_client(void) {
     static char sent[1 << 20], received[sizeof sent];
     struct addrinfo *found;
     int fd = socket(AF_INET, SOCK_STREAM, 0), timeout = number(3), keepalive = number(4);
-    getaddrinfo(arguments[2], "7", &(struct addrinfo){.ai_family = AF_INET, .ai_socktype = SOCK_STREAM}, &found);
+    getaddrinfo(arguments[2], "7000", &(struct addrinfo){.ai_family = AF_INET, .ai_socktype = SOCK_STREAM}, &found);
     setsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout, sizeof timeout);
     setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &keepalive, sizeof keepalive);
     setsockopt(fd, IPPROTO_TCP, TCP_KEEPIDLE, &keepalive, sizeof keepalive);
@@ -302,5 +316,6 @@ int main(int length, char **list) {
     SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm); SCENE(ticker);
     SCENE(counted_wait); SCENE(stale_check); SCENE(busy_locks); SCENE(late_sync); SCENE(partial_sync); SCENE(repeated_msync);
     SCENE(refusals); SCENE(many_mappings); SCENE(raw_second); SCENE(inherited_port); SCENE(fill_socket); SCENE(source_server); SCENE(fetch);
+    SCENE(bind_port); SCENE(lingering_close);
     return 2;
 }
