@@ -108,6 +108,11 @@ impl<S: Storage> FileSystem<S> {
         &self.inodes[&ino]
     }
 
+    /// Whether the inode still has a name or a holder.
+    pub fn contains(&self, ino: Ino) -> bool {
+        self.inodes.contains_key(&ino)
+    }
+
     /// The total number of inodes, and how many are free.
     pub fn inode_counts(&self) -> (u64, u64) {
         let total = self.image.capacity() / BLOCKS_PER_INODE;
@@ -116,9 +121,14 @@ impl<S: Storage> FileSystem<S> {
 
     /// An inode's path from the root, with no leading slash.
     pub fn path(&self, ino: Ino) -> String {
+        String::from_utf8_lossy(&self.path_bytes(ino)).into_owned()
+    }
+
+    /// The same exactly, since a name need not be UTF-8.
+    pub fn path_bytes(&self, ino: Ino) -> Vec<u8> {
         let mut names: Vec<_> = self.lineage(ino).map(|ino| &self.inode(ino).name[..]).collect();
         names.reverse();
-        String::from_utf8_lossy(&names.join(&b'/')).into_owned()
+        names.join(&b'/')
     }
 
     pub fn lookup(&self, directory: Ino, name: &[u8]) -> Result<Ino> {

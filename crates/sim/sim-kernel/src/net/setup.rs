@@ -79,7 +79,7 @@ impl Kernel {
                 }
                 self.socket_mut(file)?.state =
                     State::Listening { accepted: Default::default(), backlog: wanted };
-                self.note_listener(bound.map(|address| address.port()));
+                self.find_server(self.current.node);
             }
             _ => return fail(EINVAL),
         }
@@ -90,6 +90,8 @@ impl Kernel {
         let listener = self.file_of_call(fd)?;
         ensure(flags & !TYPE_FLAGS == 0, EINVAL)
             .and(ensure(!self.socket_in(listener)?.is_udp(), EOPNOTSUPP))?;
+        // A connection stays in the queue until there is a descriptor for it.
+        self.free_descriptor(0).ok_or(EMFILE)?;
         if self.socket_in(listener)?.is_unix {
             let (fd, peer) = self.accept_unix(listener, flags)?;
             return if address == 0 {
