@@ -54,7 +54,7 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     let authority = certs::authority(&certs)?;
     let teams = arguments.teams.iter().cloned().map(Identity::Team);
     for holder in teams.clone().chain([Identity::Operator, Identity::Agent]) {
-        authority.issue(&holder)?.save(&certs::place_of(&certs, &holder))?;
+        certs::issue(&authority, &certs, &holder, certs::DEFAULT_DAYS, &[])?;
     }
     let cluster = EtcdCluster::start(
         &authority,

@@ -15,20 +15,22 @@ use rcgen::{
 };
 
 use crate::identity::write_private;
-use crate::{Credentials, Identity};
+use crate::revocation::{Generation, Issued};
+use crate::{Credentials, Identity, Revocations};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Authority {
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
+    revocations: Revocations,
 }
 
 impl Authority {
     pub fn generate() -> anyhow::Result<Self> {
         let key = new_key()?;
         let certificate = parameters().self_signed(&key)?.pem();
-        Ok(Self { certificate, issuer: Issuer::new(parameters(), key) })
+        Ok(Self { certificate, issuer: Issuer::new(parameters(), key), revocations: Revocations::default() })
     }
 
     pub fn load(folder: &Path) -> anyhow::Result<Self> {
@@ -37,12 +39,38 @@ impl Authority {
             fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))
         };
         let key = KeyPair::from_pem(&read(Credentials::KEY_FILE)?)?;
-        Ok(Self { certificate: read(Credentials::AUTHORITY_FILE)?, issuer: Issuer::new(parameters(), key) })
+        let (issuer, revocations) = (Issuer::new(parameters(), key), Revocations::default());
+        if folder.join(Revocations::FILE).exists() {
+            revocations.add(&read(Revocations::FILE)?)?;
+        }
+        Ok(Self { certificate: read(Credentials::AUTHORITY_FILE)?, issuer, revocations })
     }
 
     pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
         write_private(&folder.join(Credentials::KEY_FILE), &self.issuer.key().serialize_pem())?;
+        write_private(&folder.join(Revocations::FILE), &self.revocations.to_string())?;
         write_private(&folder.join(Credentials::AUTHORITY_FILE), &self.certificate)
+    }
+
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    /// Revokes every certificate that the holder of this one has had so far.
+    pub fn revoke(&self, certificate: &str) -> anyhow::Result<()> {
+        let Issued { holder, generation, .. } = self.recognize(certificate)?;
+        let latest = generation.max(self.revocations.generation_of(&holder));
+        // The time makes up for the generations that a folder has forgotten, if it was restored from a backup.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.revocations.end_before(holder.user(), Generation(now.max(latest.0.saturating_add(1))));
+        Ok(())
+    }
+
+    fn recognize(&self, certificate: &str) -> anyhow::Result<Issued> {
+        let (authority, certificate) = (self.certificate.clone(), certificate.to_owned());
+        let keyless = Credentials { authority, certificate, key: String::new() };
+        let issued = keyless.issued()?;
+        keyless.check_signature().ok().context("another authority issued that certificate").map(|()| issued)
     }
 
     /// Credentials that are good for a year.
@@ -58,7 +86,36 @@ impl Authority {
         expiry: SystemTime,
         hosts: &[IpAddr],
     ) -> anyhow::Result<Credentials> {
-        let mut params = CertificateParams::new([identity.domain()])?;
+        self.certify(new_key()?, identity, expiry, hosts)
+    }
+
+    /// As [`issue_until`](Self::issue_until), and with the key of the holder's `present` credentials unless those are revoked.
+    pub fn renew(
+        &self,
+        present: Option<&Credentials>,
+        identity: &Identity,
+        expiry: SystemTime,
+        hosts: &[IpAddr],
+    ) -> anyhow::Result<Credentials> {
+        let is_in_force = |it: &&Credentials| {
+            self.recognize(&it.certificate)
+                .is_ok_and(|it| it.holder == *identity && !self.revocations.has(&it))
+        };
+        let key =
+            present.filter(is_in_force).map_or_else(new_key, |present| KeyPair::from_pem(&present.key))?;
+        self.certify(key, identity, expiry, hosts)
+    }
+
+    fn certify(
+        &self,
+        key: KeyPair,
+        identity: &Identity,
+        expiry: SystemTime,
+        hosts: &[IpAddr],
+    ) -> anyhow::Result<Credentials> {
+        let generation = Some(self.revocations.generation_of(identity)).filter(|it| it.0 > 0);
+        let names = [identity.domain()].into_iter().chain(generation.map(Generation::domain));
+        let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.subject_alt_names.extend(hosts.iter().copied().map(SanType::IpAddress));
         params.distinguished_name.push(DnType::CommonName, identity.user());
         params.not_before = (expiry.min(SystemTime::now()) - DAY).into();
@@ -68,7 +125,6 @@ impl Authority {
         if matches!(identity, Identity::Agent | Identity::Store) {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         }
-        let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer)?.pem(),

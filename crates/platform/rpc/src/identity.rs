@@ -15,6 +15,7 @@ use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::client_verifier::ClientVerifier;
+use crate::revocation::Issued;
 
 crate::name! {
     /// A group of users who may see and disturb each other's runs, and nobody else's.
@@ -120,6 +121,16 @@ impl Credentials {
     fn check(&self) -> anyhow::Result<()> {
         self.verifier()?.verify_client_cert(&self.leaf()?, &[], UnixTime::now())?;
         self.client_config().map(drop)
+    }
+
+    /// Fails unless the authority has signed the certificate, which may have expired.
+    pub(crate) fn check_signature(&self) -> anyhow::Result<()> {
+        let last_moment = UnixTime::since_unix_epoch(self.expiry()?.duration_since(SystemTime::UNIX_EPOCH)?);
+        Ok(self.verifier()?.verify_client_cert(&self.leaf()?, &[], last_moment).map(drop)?)
+    }
+
+    pub(crate) fn issued(&self) -> anyhow::Result<Issued> {
+        Issued::of(&self.leaf()?)
     }
 
     /// When the certificate expires. Open connections outlive it, but no new one can be made.

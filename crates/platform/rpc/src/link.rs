@@ -17,7 +17,7 @@ use tokio_util::either::Either;
 use crate::Identity;
 use crate::Purpose;
 use crate::quota::{Admission, Buffers, MESSAGE_TIMEOUT, SMALL_MESSAGE};
-use crate::revocation::{PublicKey, Revocations};
+use crate::revocation::{Issued, Revocations};
 use crate::{Error, Stream};
 
 /// The most bytes that one message or call may take.
@@ -198,8 +198,8 @@ pub struct Connection {
     pub purpose: Purpose,
     pub(crate) stream: Pipe,
     pub(crate) admission: Admission,
-    /// The peer's key, and the listener's revocations, which may come to include it.
-    pub(crate) standing: Option<(PublicKey, Revocations)>,
+    /// The peer's certificate, and the listener's revocations, which may come to include it.
+    pub(crate) standing: Option<(Issued, Revocations)>,
 }
 
 impl Connection {

@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use crate::handshakes::Handshakes;
 use crate::link::Pipe;
 use crate::quota::Quotas;
-use crate::revocation::{PublicKey, Revocations};
+use crate::revocation::{Issued, Revocations};
 use crate::socket::{self, HANDSHAKE_LIMIT};
 use crate::{Address, Connection, Credentials, Error, Identity, Purpose, Router};
 
@@ -46,7 +46,9 @@ impl Listener {
         config.alpn_protocols = [Purpose::Calls, Purpose::Link].map(|p| address.protocol(p).into()).into();
         // The quotas bound the queue.
         let (admitted, connections) = mpsc::unbounded_channel();
-        let revocations = Revocations::default();
+        // A role can't read its agent's list, but its own certificate proves that its team's earlier ones were revoked.
+        let (revocations, own) = (Revocations::default(), credentials.issued()?);
+        revocations.end_before(own.holder.user(), own.generation);
         let acceptor = Acceptor {
             tls: Arc::new(config).into(),
             address: address.clone(),
@@ -77,7 +79,7 @@ impl Listener {
         &self.address
     }
 
-    /// The peers that get no new link and no further call.
+    /// The peers that get no further call, and lose the links that it serves.
     pub fn revocations(&self) -> &Revocations {
         &self.revocations
     }
@@ -116,11 +118,23 @@ impl Listener {
                 connection = self.accept() => {
                     match connection.purpose {
                         Purpose::Calls => serving.spawn(router.clone().answer_all(connection)),
-                        Purpose::Link => serving.spawn(on_link(connection)),
+                        Purpose::Link => serving.spawn(until_revoked(connection.standing.clone(), on_link(connection))),
                     };
                 }
             }
         }
+    }
+}
+
+async fn until_revoked(
+    standing: Option<(Issued, Revocations)>,
+    link: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let Some((issued, revocations)) = standing else { return link.await };
+    tokio::select! {
+        biased;
+        () = revocations.wait_for(&issued) => anyhow::bail!("the certificate of {} has been revoked", issued.holder),
+        ended = link => ended,
     }
 }
 
@@ -176,15 +190,15 @@ impl Acceptor {
         let (_, session) = stream.get_ref();
         let certificate =
             session.peer_certificates().and_then(<[_]>::first).context("the peer has no certificate")?;
-        let peer = Identity::of(certificate).context("the peer's certificate has no identity")?;
-        let key = PublicKey::of(certificate)?;
+        let issued = Issued::of(certificate)?;
+        let peer = issued.holder.clone();
         anyhow::ensure!((self.admits)(&peer), "{peer} may not connect to this service");
         let purpose = [Purpose::Calls, Purpose::Link]
             .into_iter()
             .find(|&purpose| session.alpn_protocol() == Some(self.address.protocol(purpose).as_bytes()))
             .context("the peer named no service")?;
         // A revoked peer takes nothing of the quota, which it shares with the holder of the new certificate.
-        let admission = match self.revocations.has(&key) {
+        let admission = match self.revocations.has(&issued) {
             true => Err(crate::rpc::REVOKED.to_owned()),
             false => self.quotas.admit(&peer, &self.address.owner),
         };
@@ -198,7 +212,7 @@ impl Acceptor {
             purpose,
             stream: Pipe::Left(stream.into()),
             admission,
-            standing: Some((key, self.revocations.clone())),
+            standing: Some((issued, self.revocations.clone())),
         };
         self.admitted.send(connection).ok().context("the listener has closed")
     }

@@ -166,7 +166,7 @@ impl<S: Send + Sync + 'static> Router<S> {
         let mut link = connection.into_link::<Answer, Call>();
         loop {
             let answer = match link.recv().await {
-                Ok(_) if standing.as_ref().is_some_and(|(key, revocations)| revocations.has(key)) => {
+                Ok(_) if standing.as_ref().is_some_and(|(issued, revocations)| revocations.has(issued)) => {
                     return Ok(send_answer(&mut link, Err(REVOKED.to_owned())).await?);
                 }
                 Ok(call) => self.answer(peer.clone(), &call.name, &call.json).await,

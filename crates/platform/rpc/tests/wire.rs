@@ -50,6 +50,7 @@ struct Counter {
     authority: Authority,
     address: Address,
     calls: Arc<AtomicU64>,
+    revocations: rpc::Revocations,
     serving: JoinHandle<()>,
 }
 
@@ -74,8 +75,9 @@ impl Counter {
                 link.send(&message).await?;
             }
         };
+        let revocations = listener.revocations().clone();
         let serving = tokio::spawn(async move { listener.serve_with_links(router, echo).await });
-        Self { authority, address, calls, serving }
+        Self { authority, address, calls, revocations, serving }
     }
 
     fn dialer(&self) -> Dialer {
@@ -222,4 +224,37 @@ async fn a_call_outlasts_a_path_that_swallows_its_first_handshake() {
         tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
     });
     assert_eq!(client.call(&Count).await.unwrap().0, 1);
+}
+
+#[tokio::test]
+async fn a_revocation_ends_every_earlier_key_of_its_holder_and_their_open_links() {
+    let Counter { authority, address, revocations, .. } = &Counter::start().await;
+    let [named, forgotten] = [(); 2].map(|()| authority.issue(&team("red")).unwrap());
+    let old = Dialer::new(&forgotten).unwrap();
+    let mut link = old.link::<Bytes, Bytes>(address).await.unwrap();
+    link.send(&Bytes::new()).await.unwrap();
+    link.recv().await.unwrap();
+
+    authority.revoke(&named.certificate).unwrap();
+    revocations.add(&authority.revocations().to_string()).unwrap();
+    assert!(bounded(link.recv()).await.is_err());
+    assert!(old.client(address.clone()).call(&Count).await.unwrap_err().to_string().contains("revoked"));
+    let new = Dialer::new(&authority.issue(&team("red")).unwrap()).unwrap();
+    new.client(address.clone()).call(&Count).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_role_refuses_the_revoked_keys_of_its_own_team_without_a_list() {
+    let authority = Authority::generate().unwrap();
+    let stolen = authority.issue(&team("red")).unwrap();
+    authority.revoke(&stolen.certificate).unwrap();
+    let [own, teammate] = [(); 2].map(|()| authority.issue(&team("red")).unwrap());
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), "role", &own, |_| true).await.unwrap();
+    let address = listener.address().clone();
+    tokio::spawn(
+        async move { listener.serve(Router::new(Arc::new(())).on(|_, Hang| async { Ok(()) })).await },
+    );
+    let call = async |caller| Dialer::new(caller).unwrap().client(address.clone()).call(&Hang).await;
+    assert!(call(&stolen).await.unwrap_err().to_string().contains("revoked"));
+    call(&teammate).await.unwrap();
 }
