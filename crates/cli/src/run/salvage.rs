@@ -39,12 +39,13 @@ pub fn latest_facts(
     Some(facts)
 }
 
-/// The manifest of a run whose `ending` has left its recorders running, if it has recorded anything.
+/// The manifest of a run whose `ending` has left its recorders running, if it has recorded anything. If too few of them
+/// answer, their files may go further than they say. With no manifest, those are read to their ends and judged as a prefix.
 pub async fn seal(ending: &Ending, access: &Access, id: &RunId, run_spec: &RunSpec) -> Option<Manifest> {
     let Ending::Leaderless(_) = ending else { return None };
     let sealed = controller::seal_abandoned(access, id, run_spec).await;
     let manifest = sealed.inspect_err(|error| warn!("can't seal the record: {error:#}")).ok()?;
-    (!manifest.streams.is_empty()).then_some(manifest)
+    (!manifest.streams.is_empty() && manifest.proves_every_end()).then_some(manifest)
 }
 
 /// Saves the manifest from [`seal`], unless a controller has saved its own.

@@ -13,8 +13,8 @@ use serde::de::IgnoredAny;
 use crate::copies::{Copies, Location};
 use crate::redeliveries::{Redeliveries, Unacknowledged};
 use crate::{
-    Assembler, Closure, FileName, Frame, FrameNo, Gap, Listed, Manifest, Prefix, Search, Stream, Summary,
-    SuspectClocks, Timed,
+    Assembler, Closure, FileName, Frame, FrameNo, Gap, Listed, Manifest, Position, Prefix, Proof, Sealed,
+    Search, Stream, Summary, SuspectClocks, Timed,
 };
 
 /// About how many operations are handed over at a time: few enough to stay in a core's cache.
@@ -205,6 +205,33 @@ impl Record {
     /// Takes the record as `manifest` describes it, whatever the folder says.
     pub fn sealed_by(self, manifest: Manifest) -> Record {
         Record { manifest: Ok(manifest), ..self }
+    }
+
+    /// Moves each end that `manifest` does not prove as far as this folder's files go. A recorder that had died could not be
+    /// asked for its last frames, but its disk may have them.
+    pub fn extend(&self, mut manifest: Manifest) -> Manifest {
+        let streams = manifest.streams.iter_mut().chain(&mut manifest.event_streams);
+        for Sealed { stream, closure, .. } in streams.filter(|it| it.closure.proof == Proof::Unproved) {
+            let end = self.end_of_files(*stream);
+            if end.frame > closure.end.frame {
+                // The writer may have gone on after the stamp, since too few recorders were fenced.
+                (closure.end, closure.at) = (end, None);
+            }
+        }
+        manifest
+    }
+
+    fn end_of_files(&self, stream: Stream) -> Position {
+        let (mut copies, mut frame) = (Copies::new(self.files_of(stream)), FrameNo(0));
+        let (mut assembler, mut ops) = (Assembler::new(stream.id, frame), Vec::new());
+        while copies.frame(frame).is_some_and(|next| match stream.id.holds_events() {
+            true => next.events().is_ok(),
+            false => assembler.feed(next, &mut ops).is_ok(),
+        }) {
+            frame = frame.next();
+            ops.clear();
+        }
+        Position { frame, issued: assembler.end(None, &mut ops).recorded }
     }
 
     /// Hands the JSON of every event to `sink`, a stream at a time, until it fails. Returns the event streams' gaps.

@@ -100,6 +100,11 @@ impl Manifest {
         self.streams.iter().fold(0, |sum, sealed| sum.saturating_add(sealed.closure.end.issued))
     }
 
+    /// Whether no stream can have an acknowledged frame beyond its end.
+    pub fn proves_every_end(&self) -> bool {
+        self.streams.iter().chain(&self.event_streams).all(|sealed| sealed.closure.proof != Proof::Unproved)
+    }
+
     /// Writes it durably into a record's folder.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
         let envelope = Envelope { format: VERSION, crc32: self.checksum()?, manifest: self.clone() };

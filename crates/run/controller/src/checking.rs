@@ -102,9 +102,12 @@ impl Run {
     async fn check(&self) -> Result<()> {
         self.reports().headline = None;
         blocking(|| self.run_dir.withdraw_result())?;
-        let manifest = self.seal().await?;
+        let sealed = self.seal().await?;
+        let manifest = self.with_files_of_dead_recorders(sealed.clone()).await;
         let facts = self.sealed_facts(manifest.as_ref()).await?;
-        let answer = self.ask_checkers(manifest.as_ref(), &verdict::questions(&facts)).await;
+        let answer = self.ask_checkers(sealed.as_ref(), &verdict::questions(&facts)).await;
+        // The checkers have read only what the live recorders had.
+        let answer = answer.filter(|_| manifest == sealed);
         let mut is_gathered = false;
         let (analysis, checkers) = match answer.filter(|(analysis, _)| is_final(analysis, &facts)) {
             Some((mut analysis, checkers)) => {
@@ -195,17 +198,19 @@ impl Run {
         }
     }
 
+    /// A recorder that has died can't be asked for its frames, but its machine may still have them.
+    async fn with_files_of_dead_recorders(&self, manifest: Option<Manifest>) -> Option<Manifest> {
+        if self.run_spec.mode == Mode::Fleet && manifest.as_ref().is_none_or(|it| !it.gaps.is_empty()) {
+            self.gather_folders(&[Record::FOLDER]).await;
+        }
+        manifest.map(|it| blocking(|| Record::open(&self.run_dir.record()).unwrap_or_default().extend(it)))
+    }
+
     /// The facts with the events of the sealed record, which are read from the run's folder as `faultline check` will
     /// read them.
     async fn sealed_facts(&self, manifest: Option<&Manifest>) -> Result<Facts> {
-        if self.run_spec.mode == Mode::Fleet {
-            // A recorder that has died can't be asked for its frames, but its machine may still have them.
-            if manifest.is_none_or(|manifest| !manifest.gaps.is_empty()) {
-                self.gather_folders(&[Record::FOLDER]).await;
-            }
-            if let Some(manifest) = manifest {
-                self.world.collect_events(manifest, &self.run_dir.record()).await?;
-            }
+        if let Some(manifest) = manifest.filter(|_| self.run_spec.mode == Mode::Fleet) {
+            self.world.collect_events(manifest, &self.run_dir.record()).await?;
         }
         let mut facts = Facts { log: self.world.known_events(), ..self.facts_without_events().await? };
         let record = blocking(|| Record::open(&self.run_dir.record())).unwrap_or_default();

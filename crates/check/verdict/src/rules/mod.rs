@@ -228,7 +228,9 @@ fn missing_final_reads(facts: &Facts, analysis: &Analysis) -> Option<String> {
 
 /// Such a stream's last operations have no end, so their outcomes were not checked.
 fn closed_without_clock(manifest: Option<&Manifest>) -> Option<String> {
-    let sealed = manifest?.streams.iter().find(|sealed| sealed.closure.at.is_none())?;
+    let mut proved =
+        manifest?.streams.iter().filter(|sealed| sealed.closure.proof != record::Proof::Unproved);
+    let sealed = proved.find(|sealed| sealed.closure.at.is_none())?;
     Some(format!("no reference clock answered when the stream of {} was closed", sealed.driver))
 }
 

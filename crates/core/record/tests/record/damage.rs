@@ -130,3 +130,17 @@ fn an_end_that_is_unproved_or_miscounted_is_a_gap() {
         assert_eq!(read(folder.path()).0.gaps.len(), 1);
     }
 }
+
+#[test]
+fn an_unproved_end_is_moved_to_the_last_frame_on_disk_and_stays_a_gap() {
+    for (proof, operations_are_lost) in [(Proof::Unproved, false), (Proof::Fenced, true)] {
+        let TwoCopies { folder, mut script, .. } = two_copies();
+        (script.sealed.closure.proof, script.sealed.closure.end) = (proof, script.frames[0].end);
+        seal(folder.path(), &[&script]);
+        let record = record::Record::open(folder.path()).unwrap();
+        record.extend(record.manifest().unwrap().clone()).save(folder.path()).unwrap();
+        let (reading, ops) = read(folder.path());
+        assert_eq!((ops.len() < 1000, reading.issued), (operations_are_lost, ops.len() as u64));
+        assert_eq!(reading.gaps.is_empty(), proof == Proof::Fenced);
+    }
+}
