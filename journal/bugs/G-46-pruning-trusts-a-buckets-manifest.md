@@ -10,4 +10,6 @@ A machine lists the attempt in the bucket, and prunes only if every file of the 
 
 Test: `no_machine_prunes_a_file_that_the_bucket_has_lost_and_a_fetch_puts_it_back`.
 
-Cost: one listing of the run's objects for each machine that prunes. The objects' contents are not read, so one that the bucket has altered still goes unnoticed until a fetch.
+One machine also hashes every object for all of them, so none prunes a run that the bucket has altered (`no_machine_prunes_a_run_whose_archive_has_a_damaged_file`).
+
+Cost: one listing of the run's objects for each machine that prunes, and one read of them all.
