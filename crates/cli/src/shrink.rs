@@ -189,6 +189,7 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         last_run,
         seen,
         line,
+        repeats: Vec::new(),
     };
     shrinker.search().await?;
     if engine.is_simulated() {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coordination::{Dir, Key};
-use hunt::{Build, Pace, Seen, Sightings};
+use hunt::{Build, Pace, Seen, Sightings, Uncounted};
 use plan::{Engine, Plan};
 use serde::Deserialize;
-use verdict::RunDir;
+use verdict::{RunDir, Verdict};
 
 use super::result::FILE;
 use crate::exit::usage;
@@ -22,6 +22,7 @@ pub const ALL: Dir<Build> = Dir::new("builds");
 #[derive(Deserialize)]
 struct Saved {
     plan: Option<String>,
+    verdict_of_new_failures: Option<Verdict>,
     #[serde(default)]
     engine: Engine,
     build: Option<String>,
@@ -30,6 +31,8 @@ struct Saved {
     runs: u64,
     #[serde(default)]
     episodes: u64,
+    #[serde(default)]
+    uncounted: Uncounted,
     findings: Vec<SavedFinding>,
     simulation: Option<SavedSimulation>,
 }
@@ -38,6 +41,8 @@ struct Saved {
 struct SavedSimulation {
     runs: u64,
     episodes: u64,
+    #[serde(default)]
+    uncounted: Uncounted,
     real_jobs: usize,
     problem: Option<String>,
 }
@@ -84,15 +89,34 @@ pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Bu
 fn read(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
     let file = Path::new(wanted).join(FILE);
     let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&history::read_in(Path::new(wanted), FILE)?)?);
-    let Saved { plan: its_plan, engine, build, seconds, jobs, runs, episodes, findings, simulation } = read()
-        .map_err(|error| {
-            let on_fleet =
-                fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
-            let (on_fleet, file) = (on_fleet.unwrap_or_default(), file.display());
-            usage(format!(
-                "{on_fleet}{file} can't be read ({error}); hunt in that build first, or leave out --against"
-            ))
-        })?;
+    let saved = read().map_err(|error| {
+        let unread = format!("{} can't be read ({error})", file.display());
+        usage(match fleet {
+            Some(_) => format!(
+                "your team has no whole and valid hunt of {plan} with `--build {wanted}`, and {unread}; hunt in that build \
+                 first, or leave out --against"
+            ),
+            None => format!("{unread}; give --against the folder of an earlier hunt, since only a fleet knows builds by name"),
+        })
+    })?;
+    if let Some(verdict) = saved.verdict_of_new_failures.filter(|it| !hunt::is_baseline_verdict(*it)) {
+        return Err(usage(format!(
+            "the hunt in {wanted} is {verdict}, so its rates and its pace prove nothing; hunt in that build again"
+        )));
+    }
+    let Saved {
+        plan: its_plan,
+        engine,
+        build,
+        seconds,
+        jobs,
+        runs,
+        episodes,
+        uncounted,
+        findings,
+        simulation,
+        ..
+    } = saved;
     if let Some(other) = its_plan.or_else(|| plan_of_runs(wanted.as_ref())).filter(|other| other != plan) {
         return Err(usage(format!(
             "{wanted} is a hunt of {other}, whose failures say nothing of {plan}; hunt in that build with this plan, or \
@@ -102,7 +126,7 @@ fn read(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
     let time = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let jobs = simulation.as_ref().map(|it| it.real_jobs).or(jobs);
     let pace = time.zip(jobs).map(|(time, jobs)| Pace { episodes, time, jobs });
-    let (mut own, mut extra) = (Build { runs, episodes, ..Build::default() }, Build::default());
+    let (mut own, mut extra) = (Build { runs, episodes, uncounted, ..Build::default() }, Build::default());
     for SavedFinding { signature, runs, sightings, simulation } in findings {
         let Seen { runs: extra_runs, sightings: extra_sightings } = simulation.unwrap_or_default();
         let each = [
@@ -114,9 +138,9 @@ fn read(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
             figures.sightings.extend(sightings.map(|sightings| (signature.clone(), sightings)));
         }
     }
-    if let Some(SavedSimulation { runs, episodes, problem, .. }) = simulation {
+    if let Some(SavedSimulation { runs, episodes, uncounted, problem, .. }) = simulation {
         (own.runs, own.had_both_engines) = (own.runs.saturating_sub(runs), runs > 0 && problem.is_none());
-        own.extra = Some(Box::new(Build { runs, episodes, ..extra }));
+        own.extra = Some(Box::new(Build { runs, episodes, uncounted, ..extra }));
     }
     Ok(Build { name: build.unwrap_or_else(|| wanted.to_owned()), engine, pace, ..own })
 }

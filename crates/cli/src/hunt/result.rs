@@ -6,7 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use coordination::RunId;
-use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings, Tally};
+use hunt::{
+    Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings, Tally, Uncounted,
+};
 use plan::{Engine, FaultKind, Vars};
 use report::summary::{Batch, Member, Overview};
 use results::transitions::AllRuns;
@@ -68,10 +70,12 @@ pub struct HuntResult {
     pub verdicts: BTreeMap<Verdict, u64>,
     /// Runs that were lost with their machine. These three count toward nothing else, and were made again if there was time.
     pub lost: u64,
-    /// Runs that fell short of their load or their faults on a saturated machine.
+    /// Runs that fell short of their load or their faults on a starved or saturated machine.
     pub starved: u64,
     /// Runs whose machine was given to a nightly run or to another hunt.
     pub preempted: u64,
+    /// The starved runs, and the others on the hunt's `engine` that were judged and do not count.
+    pub uncounted: Uncounted,
     /// The machines that were lost or preempted with a run, and could not be asked afterwards whether it had failed.
     pub missing_machines: Vec<String>,
     /// The episodes of faults that the runs completed, and how many a pass needed.
@@ -156,8 +160,9 @@ pub struct Simulation {
     pub runs: u64,
     pub episodes: u64,
     pub coverage: Coverage,
-    /// How many others only tested too little. They count toward nothing else.
+    /// How many others only tested too little. They count only in the failures' rates.
     pub fell_short: u64,
+    pub uncounted: Uncounted,
     /// The most real runs of the search at any one time.
     pub real_jobs: usize,
     /// Why the hunt made no simulated run, or went on with only real ones.
@@ -256,6 +261,7 @@ impl Ended {
             episodes: extra.coverage.episodes,
             coverage: extra.coverage.clone(),
             fell_short: extra.fell_short,
+            uncounted: extra.uncounted,
             real_jobs: *most_own_runs,
             problem: extra.problem.clone().or_else(|| self.settings.cannot_simulate.clone()),
             run: extra.unfit.first().map(|run| self.folder_of(*run)),
@@ -317,6 +323,7 @@ impl Ended {
             lost: tally.lost,
             starved: tally.starved,
             preempted: tally.preempted,
+            uncounted: tally.uncounted,
             missing_machines: Vec::from_iter(BTreeSet::from_iter(
                 tally.unheard.iter().map(|agent| machine_of(agent).to_owned()),
             )),

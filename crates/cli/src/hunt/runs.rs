@@ -93,9 +93,7 @@ impl Finished<Started> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
-            let needs_facts =
-                self.tag.has_scripts || result.engine.is_simulated() || !result.failures.is_empty();
-            let facts = needs_facts.then(|| RunDir::at(&self.folder).facts().ok()).flatten();
+            let facts = RunDir::at(&self.folder).facts().ok();
             let mut summary = Box::new(Summary::of(result, facts.as_ref(), seen, is_saturated));
             summary.missed_step = match &facts {
                 Some(facts) => facts.journal.missed_by_any_script(&facts.plan).map(|why| hunt::clip(&why)),

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use agent::RelativePath;
 use agent::archive::Archived;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use coordination::{Access, Coordinator, Dir, Key, RunId};
 use hunt::{Build, Coverage, Gate, Summary, clip};
 use plan::{Engine, FaultKind, Plan};
@@ -185,8 +185,25 @@ pub async fn record_submission(
         .map(drop)?)
 }
 
-pub async fn saved_gate(team: &Coordinator, id: &RunId) -> Result<Option<Gate>> {
-    Ok(team.value(&GATES.key(id)).await?)
+/// The gate that has yet to judge this `result`, whose run is in `run_dir`. etcd may have been rebuilt since the run, so its lack
+/// of a gate proves nothing.
+pub async fn pending_gate(
+    team: &Coordinator,
+    id: &RunId,
+    result: &RunResult,
+    run_dir: &RunDir,
+) -> Result<Option<Gate>> {
+    if result.against.is_some() {
+        return Ok(None);
+    }
+    match team.value(&GATES.key(id)).await? {
+        None if result.failures.iter().any(|failure| failure.known.is_some()) => {
+            let facts =
+                run_dir.facts().context("can't tell whether the run's failures are an earlier build's")?;
+            Ok(Gate::of(&facts.plan)?)
+        }
+        saved => Ok(saved),
+    }
 }
 
 /// The digest of a fetched run, after its comparison with an earlier build if it has one.
@@ -196,9 +213,7 @@ pub(super) async fn of_fetched(
     mut result: RunResult,
     run_dir: &RunDir,
 ) -> Result<Digest> {
-    if result.against.is_none()
-        && let Some(gate) = saved_gate(team, id).await?
-    {
+    if let Some(gate) = pending_gate(team, id, &result, run_dir).await? {
         gate.judge(&mut result, run_dir.facts().ok().as_ref());
     }
     Ok(Digest::of_run(&result, run_dir))

@@ -15,6 +15,6 @@ mod tests;
 
 pub use self::calendar::Calendar;
 pub use self::digest::{
-    Digest, PlaceInBatch, Setup, forget, record_hunt, record_run, record_submission, saved_gate,
+    Digest, PlaceInBatch, Setup, forget, pending_gate, record_hunt, record_run, record_submission,
 };
 pub use self::table::table;

@@ -62,16 +62,14 @@ pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Bu
 }
 
 /// The sum of the runs with this build's name, as far as they shipped the same files as the latest. A name such as a branch's
-/// passes from build to build. A run that was compared with its own name and had a new failure is left out, or a second try would
-/// take that failure for known.
+/// passes from build to build. A run that neither passed nor failed shows nothing of its build. One that was compared with its own
+/// name must have passed that gate, or a second try would take its failure for known.
 fn of_name(name: &str, plan: &Plan, mut runs: Vec<Digest>) -> Option<Build> {
     runs.retain(|run| {
-        let has_failed_own_gate =
-            run.against == run.build && run.failures.iter().any(|it| it.known.is_none());
+        let has_new_failure = run.failures.iter().any(|it| it.known.is_none());
         (run.kind, run.engine, run.build.as_deref()) == (Kind::Run, plan.engine, Some(name))
             && run.plan == Some(hunt::clip(&plan.name))
-            && run.verdict.is_some()
-            && !has_failed_own_gate
+            && (run.has_looked || has_new_failure && run.against != run.build)
     });
     let files = &runs.iter().max_by_key(|run| run.submitted)?.figures.files;
     let mut build = Build { name: name.to_owned(), engine: plan.engine, ..Build::default() };
@@ -118,6 +116,11 @@ mod tests {
             run(2, "new", "a", None),
             run(3, "new", "b", Some("v1")),
             run(4, "newer", "regression", Some("main")),
+            Digest {
+                verdict: Some(Verdict::Invalid),
+                failures: Vec::new(),
+                ..run(6, "cancelled", "c", None)
+            },
             Digest { plan: Some("other".into()), ..run(5, "new", "of-another-plan", None) },
         ];
         let build = of_name("main", &plan, runs.clone()).unwrap();

@@ -156,9 +156,9 @@ pub async fn attach(
     if crate::hunt::fleet::is_hunt(&run) {
         return crate::hunt::fleet::attach(&access, &run, (fetch.limit, run_dir.folder()), &ci, output).await;
     }
-    let gate = nights::saved_gate(&access.team().map_err(usage)?, &run).await.map_err(usage)?;
+    let team = access.team().map_err(usage)?;
     let mut result = remote::attach(&access, &run, fetch.limit, &run_dir).await?;
-    if let Some(gate) = gate.filter(|_| result.against.is_none()) {
+    if let Some(gate) = nights::pending_gate(&team, &run, &result, &run_dir).await? {
         against::judge(&gate, &mut result, &run_dir);
     }
     nights::record_run(&access, &run, &result, &run_dir).await;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use controller::OnFailure;
 use history::count;
-use plan::{ByteSize, Engine};
+use hunt::Summary;
+use plan::{ByteSize, Engine, Plan};
 use shrink::{Best, Search, Trial, time_of_failure};
 use tokio::time::Instant;
 use tracing::debug;
@@ -41,6 +42,8 @@ pub(super) struct Shrinker<'a> {
     pub last_run: Duration,
     pub seen: Seen,
     pub line: StatusLine,
+    /// The trials that were starved, which are made again.
+    pub repeats: Vec<(Trial, Plan)>,
 }
 
 impl Shrinker<'_> {
@@ -62,8 +65,10 @@ impl Shrinker<'_> {
             }
             while !is_over
                 && self.group.has_room()
-                && let Some((trial, mut plan)) =
-                    self.search.propose(self.limit.load_within(left), self.group.jobs())
+                && let Some((trial, mut plan)) = self
+                    .repeats
+                    .pop()
+                    .or_else(|| self.search.propose(self.limit.load_within(left), self.group.jobs()))
             {
                 match self.engine {
                     Engine::Real => plan.seed = rand::random::<u32>().into(),
@@ -109,6 +114,7 @@ impl Shrinker<'_> {
                 self.search.steps_of(trial)
             );
         }
+        let starved_plan = result.as_ref().ok().and_then(|result| self.note_starvation(&folder, result));
         let is_same = |result: &RunResult| {
             result.failures.iter().any(|it| self.shrunk.signatures.contains(&it.signature))
         };
@@ -132,6 +138,10 @@ impl Shrinker<'_> {
                     false => Some((folder, Some(result))),
                 }
             }
+            Ok(result) if !was_cancelled && starved_plan.is_some() => {
+                self.repeats.extend(starved_plan.map(|plan| (trial, plan)));
+                Some((folder, Some(result)))
+            }
             Ok(result) if !was_cancelled && result.load.start.is_some() => {
                 self.search.observe(trial, None);
                 Some((folder, Some(result)))
@@ -150,6 +160,14 @@ impl Shrinker<'_> {
             tokio::task::spawn_blocking(move || std::fs::remove_dir_all(folder));
         }
         self.save()
+    }
+
+    /// Gives back the time that a real run lost to a starved machine. Returns the run's plan if it shows nothing for that.
+    fn note_starvation(&mut self, folder: &Path, result: &RunResult) -> Option<Plan> {
+        let facts = self.engine.is_real().then(|| RunDir::at(folder).facts().ok())??;
+        let summary = Summary::of(result, Some(&facts), Duration::ZERO, false);
+        self.limit.extend(summary.time_lost() / (self.group.running().count() as u32 + 1));
+        (summary.is_starved && summary.has_begun_load).then_some(facts.plan)
     }
 
     /// Moves a run beside the plan if it is the first to show some new failure, which may never show again.

@@ -13,6 +13,8 @@ const FULL_JOBS: u32 = 8;
 
 pub struct TimeLimit {
     pub time: Duration,
+    /// What starvation may yet add to that.
+    overtime_left: Duration,
     engine: Engine,
     began: Instant,
     /// Sums over the finished runs.
@@ -27,7 +29,15 @@ impl TimeLimit {
         let simulated = SIMULATED_TIME * FULL_JOBS / jobs.min(FULL_JOBS as usize) as u32;
         let time = time.unwrap_or(if engine.is_real() { LONG_TIME } else { simulated });
         let (load, took, cpu) = Default::default();
-        TimeLimit { time, engine, began: Instant::now(), load, took, cpu }
+        TimeLimit {
+            time,
+            overtime_left: hunt::longest_overtime(time),
+            engine,
+            began: Instant::now(),
+            load,
+            took,
+            cpu,
+        }
     }
 
     /// Counts a run that `began` then, and has just ended. Returns how long it took.
@@ -37,6 +47,11 @@ impl TimeLimit {
         self.took += took;
         self.cpu += seconds(result.cost.total_cpu_s.unwrap_or_default());
         took
+    }
+
+    pub fn extend(&mut self, by: Duration) {
+        let by = by.min(self.overtime_left);
+        (self.time, self.overtime_left) = (self.time.saturating_add(by), self.overtime_left - by);
     }
 
     pub fn spent(&self) -> Duration {

@@ -100,6 +100,12 @@ impl Plan {
         if std::mem::replace(&mut plan.build, overrides.build.clone()).is_some() {
             return Err(locate(PlanError::at("build", "a plan does not name its build; give --build")));
         }
+        if plan.against.is_some() {
+            return Err(locate(PlanError::at(
+                "against",
+                "a plan does not name an earlier build; give --against",
+            )));
+        }
         if plan.store.nodes == 0 {
             plan.store.nodes = plan.store.members_in_groups();
         }
@@ -116,7 +122,7 @@ impl Plan {
 
     /// The plan as a file that stands alone, with its seed and overrides written in.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
-        let mut saved = Plan { build: None, ..self.clone() };
+        let mut saved = Plan { build: None, against: None, ..self.clone() };
         if let Adapter::Program { command, env, .. } = &mut saved.store.adapter {
             command.iter_mut().chain(env.values_mut()).for_each(filling::escape);
         }

@@ -90,6 +90,11 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(skip)]
     pub build: Option<String>,
+    /// The earlier build of `run --against`, as JSON. It goes into the run's facts with the known failures that it added, so
+    /// that whoever fetches the run can compare them. No plan's file has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub against: Option<String>,
     /// Seeds the faults, the workload and the variables. By default, new for each run.
     #[serde(default)]
     pub seed: u64,

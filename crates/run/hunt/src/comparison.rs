@@ -8,7 +8,7 @@ use plan::KnownFailure;
 use verdict::{Failure, Gone, Verdict};
 
 use crate::sightings::{Circumstance, Sightings};
-use crate::{Build, FailureRate, Hunt, Summary};
+use crate::{Build, FailureRate, Hunt, Summary, Uncounted};
 
 /// Hunts of one build differ in the kinds that their runs leave out, which alone can double a rate.
 const RATE_FACTOR: f64 = 3.0;
@@ -97,10 +97,12 @@ impl Build {
     }
 
     /// The runs that failed, in the episodes up to each run's first sighting. A plan with no faults has only its runs.
-    fn rate_of(&self, signature: &str) -> FailureRate {
+    pub(crate) fn rate_of(&self, signature: &str) -> FailureRate {
         let failed = self.failures.get(signature).copied().unwrap_or(0);
         let later_episodes = self.sightings.get(signature).map_or(0, |it| it.later_episodes);
-        FailureRate { failed, tries: self.episodes.saturating_sub(later_episodes).max(self.runs).max(failed) }
+        let mut all = Uncounted { runs: self.runs, episodes: self.episodes };
+        all.add(self.uncounted);
+        FailureRate { failed, tries: all.episodes.saturating_sub(later_episodes).max(all.runs).max(failed) }
     }
 }
 

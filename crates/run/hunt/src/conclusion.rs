@@ -11,7 +11,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use verdict::{Failure, Gone, Verdict};
 
+use crate::hunt::MAX_SETBACKS;
 use crate::ledger::MAX_FAILED_RUNS;
+use crate::starvation::ADVICE;
 use crate::{FailureRate, Settings, Tally};
 
 pub struct Conclusion {
@@ -100,12 +102,12 @@ impl Tally {
         compared.filter_map(|it| Some((it.to_owned(), base.change_in(&now, it)?))).collect()
     }
 
-    fn passed(&self) -> u64 {
+    pub(crate) fn passed(&self) -> u64 {
         self.verdicts_of_new_failures.get(&Verdict::Pass).copied().unwrap_or(0)
     }
 
     /// Why a hunt whose runs all passed has not earned a pass.
-    fn shortfalls(&self, settings: &Settings) -> Vec<String> {
+    pub(crate) fn shortfalls(&self, settings: &Settings) -> Vec<String> {
         let (runs, episodes, setbacks) = (self.own_runs(), self.coverage.episodes, self.lost + self.starved);
         let cause = self.last_setback.as_ref().map(|why| format!("; the last was given up because {why}"));
         let cause = cause.unwrap_or_default();
@@ -124,6 +126,7 @@ impl Tally {
         if runs == 0 {
             let none = match setbacks + self.preempted {
                 0 => "no machine was free for any run; give the hunt more time".to_owned(),
+                _ if self.starved > 0 => format!("no run was completed{cause}; {ADVICE}"),
                 _ => format!("no run was completed{cause}"),
             };
             return unsaved.into_iter().chain([none]).collect();
@@ -132,6 +135,9 @@ impl Tally {
             unsaved,
             (!self.has_first_run && settings.fix.is_none())
                 .then(|| format!("no run that must inject every kind of fault was completed{cause}")),
+            self.owed_seeds.first().map(|seed| {
+                format!("{MAX_SETBACKS} or more runs of seed {seed} were lost or starved, and none completed{cause}; {ADVICE}")
+            }),
             (setbacks > runs)
                 .then(|| format!("{setbacks} runs were lost or starved, and only {runs} completed{cause}")),
             (episodes < settings.min_episodes).then(|| {

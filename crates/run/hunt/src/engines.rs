@@ -12,7 +12,7 @@ use verdict::Verdict;
 
 use crate::ledger::{Attempt, UnderWay};
 use crate::summary::clip;
-use crate::{Coverage, Hunt, RunName, Summary};
+use crate::{Coverage, Hunt, RunName, Summary, Uncounted};
 
 /// Of the real runs that a hunt has room for, it makes one in so many beside its extra runs.
 const REAL_SHARE: usize = 4;
@@ -35,6 +35,8 @@ pub struct ExtraRuns {
     pub coverage: Coverage,
     /// How many only tested too little.
     pub fell_short: u64,
+    #[serde(default)]
+    pub uncounted: Uncounted,
     /// Why the hunt makes no more of them.
     pub problem: Option<String>,
     /// The first runs that showed that the store can't be simulated.

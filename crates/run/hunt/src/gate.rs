@@ -20,11 +20,18 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// Adds the failures of the `base` to the plan's known ones.
+    /// Adds the failures of the `base` to the plan's known ones, and has the plan carry the gate.
     pub fn set_in(plan: &mut Plan, base: &Build) -> Gate {
         let listed_by_plan = plan.known_failures.iter().map(|known| known.signature.clone()).collect();
         plan.known_failures.extend(base.known_failures(true));
-        Gate { base: base.clone(), listed_by_plan }
+        let gate = Gate { base: base.clone(), listed_by_plan };
+        plan.against = Some(serde_json::to_string(&gate).expect("a gate's keys are text"));
+        gate
+    }
+
+    /// The gate that was [set in](Self::set_in) the plan of a run.
+    pub fn of(plan: &Plan) -> serde_json::Result<Option<Gate>> {
+        plan.against.as_deref().map(serde_json::from_str).transpose()
     }
 
     /// Adds the comparison to the `result`, in which a failure that has changed becomes new. Without the run's `facts`,

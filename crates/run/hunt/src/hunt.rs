@@ -16,8 +16,8 @@ use crate::{Fix, KeptRun, Ledger, RunName, Settings, Slots, Summary};
 
 /// After this many runs in a row that never began their load, the next would not either.
 const MAX_FALSE_STARTS: u32 = 3;
-/// A seed whose runs are lost or starved this often may be the cause, so it ends the hunt's chance of a pass.
-const MAX_SETBACKS: u8 = 3;
+/// A seed whose runs are lost this often may be the cause, so it ends the hunt's chance of a pass.
+pub(crate) const MAX_SETBACKS: u8 = 3;
 pub(crate) const MAX_GIVEN_UP: usize = 1024;
 
 pub struct Hunt {
@@ -134,7 +134,7 @@ impl Hunt {
         let is_confirmed = settings.fix.as_ref().is_some_and(|fix| ledger.tally.runs() >= fix.runs);
         ledger.is_closed |= ledger.started > 0 && now >= settings.time || is_confirmed;
         let is_idle = ledger.is_closed && ledger.under_way.is_empty() && !ledger.is_over;
-        if is_idle && self.owed_replays(now).next().is_none() {
+        if is_idle && self.owed_replays(now).next().is_none() && !self.makes_up_time(now) {
             self.ledger.searched_for.get_or_insert(now);
             self.ledger.is_over = !self.has_more_to_shrink(now);
         }
@@ -147,6 +147,7 @@ impl Hunt {
             .for_each(|run| self.give_up_unheard(run, loss));
         (self.ledger.is_closed, self.settings.shrink) = (true, None);
         self.ledger.repeats.clear();
+        self.ledger.overtime.is_given_up = true;
         if let Loss::Lost(why) = loss {
             self.stop(&format!("no machine could go on with the hunt: {why}"));
         }
@@ -239,11 +240,6 @@ impl Hunt {
                     return Some(Directive::Discard);
                 }
             }
-            Some(Attempt { seed, setbacks, .. }) if summary.is_starved && setbacks + 1 >= MAX_SETBACKS => {
-                let advice = "lower the plan's rate, or use larger machines";
-                self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost or starved; {advice}"));
-                summary.is_starved = false;
-            }
             Some(attempt) if summary.is_starved && summary.failures.is_empty() => {
                 self.remove(number);
                 self.repeat_starved(attempt, &summary);
@@ -318,6 +314,9 @@ impl Hunt {
                 if let Some(step) = missed_step {
                     self.note_missed_step(step);
                 }
+                if !counts && attempt.replay.is_none() {
+                    self.ledger.tally.add_uncounted(&summary);
+                }
                 if counts {
                     self.count(name, summary);
                 } else if attempt.is_extra {
@@ -333,6 +332,8 @@ impl Hunt {
     /// Adds a run of the search to the tally.
     fn count(&mut self, RunName { seed, .. }: RunName, summary: Summary) {
         self.ledger.tally.has_first_run |= seed == self.settings.first_seed;
+        self.ledger.tally.owed_seeds.remove(&seed);
+        self.ledger.overtime.load = self.ledger.overtime.load.saturating_add(summary.starved_for);
         let is_unfixed =
             |fix: &&Fix| summary.failures.iter().any(|it| fix.signatures.contains(&it.signature));
         let unfixed = self.settings.fix.as_ref().filter(is_unfixed);
@@ -355,12 +356,6 @@ impl Hunt {
         tally.missed_steps = (tally.missed_steps.0 + 1, step);
         let is_hopeless = |fix: &Fix| tally.runs() == 0 && tally.missed_steps.0 >= fix.runs;
         self.ledger.is_closed |= self.settings.fix.as_ref().is_some_and(is_hopeless);
-    }
-
-    fn repeat_starved(&mut self, attempt: Attempt, summary: &Summary) {
-        self.ledger.tally.starved += 1;
-        self.note_starved_run();
-        self.set_back(attempt, summary.reason.as_deref().unwrap_or_default());
     }
 
     fn note_start(&mut self, has_begun_load: bool) {
@@ -408,10 +403,16 @@ impl Hunt {
         }
     }
 
+    pub(crate) fn repeat(&mut self, attempt @ Attempt { seed, setbacks, starvations, replay, .. }: Attempt) {
+        let is_suspect = replay.is_none() && setbacks + starvations >= MAX_SETBACKS;
+        self.ledger.tally.owed_seeds.extend(is_suspect.then_some(seed));
+        self.ledger.repeats.push_back(attempt);
+    }
+
     fn set_back(&mut self, attempt @ Attempt { seed, setbacks, .. }: Attempt, why: &str) {
         self.ledger.tally.last_setback = Some(clip(why));
         match setbacks + 1 {
-            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { setbacks, ..attempt }),
+            setbacks @ ..MAX_SETBACKS => self.repeat(Attempt { setbacks, ..attempt }),
             _ => self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost, the last because {why}")),
         }
     }

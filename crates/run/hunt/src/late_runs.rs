@@ -22,6 +22,7 @@ impl Hunt {
         }
         suspicion.iter().for_each(|why| tally.note_problem(&format!("in {name}, which was given up, {why}")));
         tally.add_failures(name, &summary, true);
+        tally.add_uncounted(&summary);
         tally.kept.push(KeptRun { name, shortfall: None });
         self.follow_leads(name, None, &mut summary);
         true

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use verdict::{Failure, Verdict};
 
 use crate::leads::Replay;
+use crate::starvation::Overtime;
 use crate::summary::{UNFIT, clip, outcome_of};
-use crate::{Build, Coverage, ExtraRuns, Lead, Pace, Reduction, Sightings, Summary};
+use crate::{Build, Coverage, ExtraRuns, Lead, Pace, Reduction, Sightings, Summary, Uncounted};
 
 /// For each known failure, lead and other verdict, this many runs keep their record and logs.
 pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
@@ -48,6 +49,8 @@ pub struct Ledger {
     pub(crate) repeats: VecDeque<Attempt>,
     /// How many runs in a row never began their load.
     pub(crate) false_starts: u32,
+    #[serde(default)]
+    pub(crate) overtime: Overtime,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,8 +74,10 @@ pub(crate) struct UnderWay {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub seed: u64,
-    /// How many runs of this seed were lost or starved before.
+    /// How many runs of this seed were lost before, and how many starved.
     pub setbacks: u8,
+    #[serde(default)]
+    pub starvations: u8,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replay: Option<Replay>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -81,7 +86,7 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn of(seed: u64) -> Attempt {
-        Attempt { seed, setbacks: 0, replay: None, is_extra: false }
+        Attempt { seed, setbacks: 0, starvations: 0, replay: None, is_extra: false }
     }
 }
 
@@ -132,6 +137,12 @@ pub struct Tally {
     pub lost: u64,
     pub starved: u64,
     pub preempted: u64,
+    /// Of the runs that were not extra.
+    #[serde(default)]
+    pub uncounted: Uncounted,
+    /// The seeds that were given up so often that they may be the cause. A pass needs a whole run of each.
+    #[serde(default)]
+    pub(crate) owed_seeds: BTreeSet<u64>,
     /// The machines that had runs when they were lost or preempted, and have not yet said whether any of those failed.
     #[serde(default)]
     pub unheard: BTreeSet<String>,
@@ -261,7 +272,7 @@ impl Tally {
 
     /// The runs, the episodes and the failures on each engine.
     pub(crate) fn figures(&self) -> Build {
-        let of = |runs, coverage: &Coverage, is_extra| {
+        let of = |runs, coverage: &Coverage, uncounted, is_extra| {
             let seen = self.findings.iter().map(|it| (it.failure.signature.clone(), it.seen(is_extra)));
             let (failures, sightings) = seen
                 .filter(|(_, seen)| seen.runs > 0)
@@ -269,13 +280,13 @@ impl Tally {
                     ((signature.clone(), seen.runs), (signature, seen.sightings.clone()))
                 })
                 .unzip();
-            Build { runs, episodes: coverage.episodes, failures, sightings, ..Build::default() }
+            Build { runs, episodes: coverage.episodes, uncounted, failures, sightings, ..Build::default() }
         };
-        let extra = of(self.extra.runs(), &self.extra.coverage, true);
+        let extra = of(self.extra.runs(), &self.extra.coverage, self.extra.uncounted, true);
         Build {
             had_both_engines: extra.runs > 0 && self.extra.problem.is_none(),
             extra: (extra.runs > 0 || !extra.failures.is_empty()).then(|| Box::new(extra)),
-            ..of(self.own_runs(), &self.coverage, false)
+            ..of(self.own_runs(), &self.coverage, self.uncounted, false)
         }
     }
 
@@ -349,6 +360,12 @@ impl Tally {
             summary.sightings.get(&failure.signature).into_iter().for_each(|it| seen.sightings.add(it));
         }
         is_example
+    }
+
+    /// Adds a run of the search that earns nothing to the measure of the failures' rates.
+    pub(crate) fn add_uncounted(&mut self, summary: &Summary) {
+        let uncounted = if summary.is_extra { &mut self.extra.uncounted } else { &mut self.uncounted };
+        uncounted.add(Uncounted { runs: summary.has_begun_load.into(), episodes: summary.coverage.episodes });
     }
 
     /// Adds all of a run but its failures.

@@ -10,6 +10,7 @@
 //! All that must outlive a fleet's coordinator is in the [`Ledger`]. The coordinator commits that before it sends any
 //! answer, so its successor knows of every run that was begun, and counts none twice.
 
+mod baseline;
 mod comparison;
 mod conclusion;
 mod engines;
@@ -27,8 +28,10 @@ mod sightings;
 #[cfg(test)]
 mod simulation;
 mod slots;
+mod starvation;
 mod summary;
 
+pub use baseline::is_baseline_verdict;
 pub use conclusion::{Conclusion, Confirmation};
 pub use engines::{ExtraRuns, Slots};
 pub use gate::Gate;
@@ -38,9 +41,10 @@ pub use ledger::{Finding, KeptRun, Ledger, RunName, Seen, Tally};
 pub use loads::{Rates, draw_load};
 pub use orders::{Order, Plans};
 pub use results::FailureRate;
-pub use settings::{Build, Fix, Pace, Settings};
+pub use settings::{Build, Fix, Pace, Settings, Uncounted};
 pub use shrinking::{Reduction, Shrinking};
 pub use sightings::Sightings;
 pub use slots::{SATURATED, next_slots};
+pub use starvation::longest_overtime;
 pub use summary::{Coverage, Summary, clip};
 pub use verdict::Gone;

@@ -99,7 +99,7 @@ impl Hunt {
     /// How many runs at once the hunt has a use for.
     pub fn demand(&self) -> usize {
         let wanted = match &self.shrinkings {
-            _ if !self.ledger.is_closed => {
+            _ if !self.ledger.is_closed || self.makes_up_time(self.settings.time) => {
                 let left = |runs: u64| runs.saturating_sub(self.ledger.tally.runs()) as usize;
                 self.settings.fix.as_ref().map_or(usize::MAX, |fix| left(fix.runs))
             }
@@ -119,6 +119,11 @@ impl Hunt {
         Part { index, of: jobs.max(taken.len() + 1) as u32 }
     }
 
+    pub(crate) fn wants_seeds(&self) -> bool {
+        let Ledger { seeds, tally, .. } = &self.ledger;
+        self.settings.fix.as_ref().is_none_or(|fix| *seeds < fix.runs + tally.missed_steps.0)
+    }
+
     fn next_of_search(
         &mut self,
         now: Duration,
@@ -128,19 +133,22 @@ impl Hunt {
         plans: &impl Plans,
     ) -> Option<(Order, Attempt)> {
         let (settings, ledger) = (&self.settings, &self.ledger);
-        let wants_seeds =
-            settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs + ledger.tally.missed_steps.0);
+        let (wants_seeds, makes_up_time) = (self.wants_seeds(), self.makes_up_time(now));
         let fresh = Attempt::of(settings.first_seed.wrapping_add(ledger.seeds));
         let owed = self.owed_replays(now).find(|index| self.may_begin(&ledger.repeats[*index]));
         let repeat = owed.or_else(|| ledger.repeats.iter().position(|it| self.may_begin(it)));
         let own =
             repeat.map(|index| ledger.repeats[index]).or((wants_seeds && room.for_own_seed).then_some(fresh));
-        let own = own.filter(|_| room.for_own && (owed.is_some() || !ledger.is_closed));
+        let own = own.filter(|_| room.for_own && (owed.is_some() || makes_up_time || !ledger.is_closed));
         // The hunt's first runs and its owed replays are made however little time is left.
         let left = settings.time.saturating_sub(now);
         if let Some(attempt) = own {
+            let left = if makes_up_time { ledger.overtime.next_load() } else { left };
             let left = if owed.is_some() { Duration::MAX } else { left };
-            if let Some(plan) = self.plan_for(attempt, left, is_first, plans) {
+            if let Some(plan) = self.plan_for(attempt, left, is_first || makes_up_time, plans) {
+                if makes_up_time {
+                    self.ledger.overtime.spend(plan.workload.duration);
+                }
                 self.ledger.seeds +=
                     u64::from(repeat.and_then(|index| self.ledger.repeats.remove(index)).is_none());
                 let order = match attempt.replay {
@@ -170,7 +178,7 @@ impl Hunt {
         &mut self,
         attempt: Attempt,
         left: Duration,
-        is_first: bool,
+        may_overrun: bool,
         plans: &impl Plans,
     ) -> Option<Plan> {
         let plan = plans.with_seed(attempt.seed);
@@ -184,7 +192,7 @@ impl Hunt {
             plan.engine = Engine::Real;
         }
         let ((shortest, longest), left) = (self.loads(&plan), plan.engine.load_within(left));
-        if left < shortest && !is_first {
+        if left < shortest && !may_overrun {
             self.ledger.is_closed |= attempt.is_extra || !self.makes_extra_runs();
             return None;
         }

@@ -48,7 +48,7 @@ pub(crate) struct Shrinkings {
     open: BTreeMap<u64, Shrinking>,
     /// The trials under way, by their own number.
     trials: BTreeMap<u64, Proposed>,
-    /// Trials that were lost with their machines. A plan's failure rate counts no run that began after a missing one.
+    /// Trials that were starved, or lost with their machines. A plan's failure rate counts no run that began after a missing one.
     repeats: Vec<Proposed>,
     /// The plans of the reductions that have changed since they were last taken.
     new_plans: BTreeMap<u64, Plan>,
@@ -111,7 +111,9 @@ impl Hunt {
     }
 
     pub fn time_to_shrink(&self, now: Duration) -> Duration {
-        let end = self.settings.shrink.zip(self.ledger.searched_for).map(|(time, start)| start + time);
+        let overtime = self.ledger.overtime.shrinking;
+        let end =
+            self.settings.shrink.zip(self.ledger.searched_for).map(|(time, start)| start + time + overtime);
         end.unwrap_or_default().saturating_sub(now)
     }
 
@@ -170,8 +172,12 @@ impl Hunt {
     }
 
     pub(crate) fn observe_trial(&mut self, number: u64, summary: &Summary) -> Option<()> {
-        let shrinkings =
-            self.shrinkings.as_mut().filter(|_| summary.has_begun_load && !summary.is_starved)?;
+        self.shrinkings.as_ref()?.trials.get(&number)?;
+        self.note_starvation_of_trial(summary);
+        if summary.is_starved {
+            self.repeat_trial(number);
+        }
+        let shrinkings = self.shrinkings.as_mut().filter(|_| summary.has_begun_load)?;
         let Proposed { run, trial, .. } = shrinkings.trials.remove(&number)?;
         let Shrinking { search, signatures, .. } = shrinkings.open.get_mut(&run)?;
         let is_same = summary.failures.iter().any(|failure| signatures.contains(&failure.signature));

@@ -12,7 +12,9 @@ use verdict::{Failure, Verdict};
 
 use crate::*;
 
+mod baselines;
 mod both_engines;
+mod starvation;
 
 const PLAN: &str = "store = { nodes = 5, port = 1, command = ['db'], adapter.kind = 'refstore' }
     workload.duration = '20s'
@@ -133,7 +135,11 @@ impl World {
         self.fate = fate;
         let limit = self.settings.time + self.settings.shrink.unwrap_or_default() + Duration::from_secs(300);
         while !self.hunt.ledger().is_over {
-            assert!(self.now() < limit, "the hunt does not end: {:?}", self.hunt.ledger());
+            assert!(
+                self.now() < limit + self.hunt.ledger().overtime.shrinking,
+                "the hunt does not end: {:?}",
+                self.hunt.ledger()
+            );
             let names = Vec::from_iter(self.machines.keys().cloned());
             names.iter().for_each(|name| self.disturb(name));
             self.serve(&names);
@@ -324,6 +330,7 @@ impl Run {
         let (engine, failure) = (self.order.plan.engine, (verdict < Verdict::Invalid).then_some(failure));
         let is_lead = engine.is_simulated() && fate == Fate::Crashes;
         let verdict = if is_lead { Verdict::Invalid } else { verdict };
+        let is_starved = matches!(fate, Fate::Starves | Fate::StarvesAndFails);
         let is_unfit = is_lead || fate == Fate::CallsTooMuch;
         let lead = |failure| {
             let mut lead = Lead::after(kills_in_turn(), failure);
@@ -342,11 +349,13 @@ impl Run {
             failures: Vec::from_iter(failure.filter(|_| !is_lead)),
             sightings: BTreeMap::new(),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
+            shortfall: Some("too few operations".into()),
+            starved_for: self.order.plan.workload.duration * is_starved.into(),
             vars: Default::default(),
             seen: Duration::from_secs(self.ends_s),
             has_begun_load: true,
             load: self.order.plan.workload.duration / 2,
-            is_starved: matches!(fate, Fate::Starves | Fate::StarvesAndFails),
+            is_starved,
             missed_step: (fate == Fate::MissesAStep).then(|| "the second kill".into()),
             kinds_left_out: Default::default(),
             operations: Default::default(),
@@ -436,14 +445,14 @@ fn a_hunt_that_tested_too_little_or_had_an_invalid_run_does_not_pass() {
     );
     assert_eq!(
         invalid(settings(100), |plan, _| if plan.seed == 101 { Fate::Starves } else { Fate::Passes }).0,
-        2
+        10
     );
     let (_, why) =
         invalid(settings(20), |plan, _| if plan.seed == 100 { Fate::Starves } else { Fate::Passes });
     assert!(why.contains("every kind of fault"), "{why}");
     let (_, why) =
         invalid(settings(20), |plan, _| if plan.seed == 100 { Fate::Passes } else { Fate::Starves });
-    assert!(why.contains("3 runs were lost or starved, and only 1"), "{why}");
+    assert!(why.contains("runs were lost or starved, and only 1"), "{why}");
 
     let mut hunt = Hunt::new(settings(20), Ledger::default());
     hunt.abandon(Duration::from_secs(20), &Loss::Preempted);

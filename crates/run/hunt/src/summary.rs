@@ -9,6 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verdict::{Facts, Failure, Reason, RunResult, Verdict};
 
+use crate::starvation::starved_time;
 use crate::{Lead, Sightings};
 
 /// A reason or an example may quote the store at any length.
@@ -35,6 +36,8 @@ pub struct Summary {
     pub simulator_problem: Option<String>,
     /// The first reason against a pass.
     pub reason: Option<String>,
+    /// The first one that more testing can make up for.
+    pub shortfall: Option<String>,
     /// The first one that is no failure, no lead and no shortfall. No other run can make up for it.
     pub suspicion: Option<String>,
     pub vars: Vars,
@@ -42,8 +45,10 @@ pub struct Summary {
     pub seen: Duration,
     pub has_begun_load: bool,
     pub load: Duration,
-    /// Whether the run fell short of its load or its faults on a saturated machine, and showed nothing but known failures.
+    /// Whether the run fell short of its load or its faults on a starved or saturated machine, and showed nothing but known
+    /// failures.
     pub is_starved: bool,
+    pub starved_for: Duration,
     /// Why one of the plan's scripts never ran as written. A shrunk plan's are optional, so such a run passes, but confirms no fix.
     pub missed_step: Option<String>,
     pub kinds_left_out: BTreeMap<FaultKind, String>,
@@ -95,6 +100,9 @@ impl Summary {
                     && run_verdict.reasons().iter().any(Reason::is_shortfall)
             }
         };
+        // No lack of CPU can change a simulated run.
+        let starved_for = facts.filter(|_| result.engine.is_real()).map(starved_time).unwrap_or_default();
+        let lacked_cpu = !starved_for.is_zero() || was_saturated && result.engine.is_real();
         Summary {
             verdict: run_verdict.verdict(),
             verdict_of_new_failures: result.verdict_of_new_failures(),
@@ -107,12 +115,13 @@ impl Summary {
             simulator_problem: simulator_problem(result, facts).map(|why| clip(&why)),
             suspicion,
             reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
+            shortfall: run_verdict.reasons().iter().find(|it| it.is_shortfall()).map(|it| clip(&it.why)),
             vars: result.run.vars.clone(),
             seen,
             has_begun_load: load.start.is_some(),
             load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
-            // No lack of CPU can change a simulated run.
-            is_starved: was_saturated && result.engine.is_real() && only_fell_short,
+            is_starved: lacked_cpu && only_fell_short,
+            starved_for,
             missed_step: None,
             kinds_left_out: result.kinds_left_out.clone(),
             operations: Counts { issued, ok, failed, unknown, ..Counts::default() },

@@ -18,7 +18,7 @@ use tracing::warn;
 use verdict::RunDir;
 
 use super::late_runs::runs_on_fleet;
-use super::leadership::Leadership;
+use super::leadership::{Leadership, record_build};
 use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, SPEC, Spec, TRANSITIONS, digest, id_of_run};
 use crate::ci::CiFlags;
 use crate::exit::usage;
@@ -119,7 +119,18 @@ impl Follower<'_> {
             Err(error) if error.is::<Forgotten>() && latest.last_run() > 0 => self.end_with(latest).await,
             ended => ended,
         };
-        let ledger = self.add_late_runs(ledger?, folder).await?;
+        let ledger = ledger?;
+        let had_unheard_machines = !ledger.tally.unheard.is_empty();
+        let ledger = self.add_late_runs(ledger, folder).await?;
+        if let Some(name) = &self.spec.build {
+            match ledger.why_no_baseline(name, &self.spec.settings) {
+                Some(why) => say!("{id} is no baseline for `--against {name}`: {why}"),
+                None if had_unheard_machines => record_build(&self.access.team()?, self.spec, &ledger)
+                    .await
+                    .unwrap_or_else(|error| warn!("{id} is not recorded as {name}: {error:#}; {}", later())),
+                None => {}
+            }
+        }
         self.show(&mut progress, &ledger);
         nights::record_hunt(self.access, id, &digest::of(self.spec, &ledger)).await;
         Ok(ledger)

@@ -1,6 +1,6 @@
 //! The right to change a hunt's ledger. It lasts as long as a lease, and the writes of a former holder fail.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use coordination::{Access, Coordinator, Lease, Revision, RunId, cancellation};
@@ -42,15 +42,6 @@ impl<'a> Leadership<'a> {
         Ok(Some((Leadership { spec, lease, store, team, committed }, hunt)))
     }
 
-    /// A gate that records its new failures in the build that it compares itself with would pass when it is run again.
-    fn may_record(&self, build: &str, Ledger { tally, .. }: &Ledger) -> bool {
-        let is_own_baseline =
-            self.spec.settings.against.as_ref().is_some_and(|against| against.name == build);
-        let has_nothing_new = tally.runs_with_new_failures().is_empty()
-            && tally.conclude(&self.spec.settings).changed.is_empty();
-        tally.runs() > 0 && (!is_own_baseline || has_nothing_new)
-    }
-
     /// Makes the hunt's ledger durable, and returns how many bytes that took.
     pub async fn commit(&mut self, hunt: &mut Hunt) -> Result<usize> {
         if *hunt.ledger() == self.committed {
@@ -61,15 +52,7 @@ impl<'a> Leadership<'a> {
             if !cancellation::close(&self.store).await? {
                 hunt.interrupt();
             }
-            if let Some(name) = self.spec.build.as_ref().filter(|name| self.may_record(name, hunt.ledger())) {
-                let own = hunt.ledger().as_build(name, self.spec.settings.engine, self.spec.files().digest());
-                let add = |earlier: Option<Build>| {
-                    let mut build = own.clone();
-                    build.add(earlier.unwrap_or_default());
-                    Some(build)
-                };
-                self.team.update(&builds::key(&self.spec.name, name), add).await?;
-            }
+            record_build(&self.team, self.spec, hunt.ledger()).await?;
         }
         let plans = hunt.take_shrunk_plans();
         let commit = self.store.transaction().put(&LEDGER, hunt.ledger());
@@ -81,4 +64,15 @@ impl<'a> Leadership<'a> {
         self.committed.clone_from(hunt.ledger());
         Ok(size_of(&self.committed) + size_of(&plans))
     }
+}
+
+/// Records a hunt that is over under its `--build`, if it is fit for that. It may be called again.
+pub async fn record_build(team: &Coordinator, spec: &Spec, ledger: &Ledger) -> Result<()> {
+    let is_fit = |name: &&String| ledger.why_no_baseline(name, &spec.settings).is_none();
+    let Some(name) = spec.build.as_ref().filter(is_fit) else { return Ok(()) };
+    let own = ledger.as_build(name, spec.settings.engine, spec.files().digest());
+    let add = |earlier: Option<Build>| {
+        own.clone().recorded_after(earlier.unwrap_or_default(), spec.began, SystemTime::now())
+    };
+    Ok(team.update(&builds::key(&spec.name, name), add).await.map(drop)?)
 }
