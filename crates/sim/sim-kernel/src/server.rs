@@ -1,8 +1,9 @@
 //! Which of a node's processes is the store's server, whose exit counts even if a supervisor restarts it.
 //!
 //! As on the real engine, that is a process which holds a socket that listens on the store's port, whoever opened it. Of a
-//! server and the workers that it has forked, it is the server.
+//! server and the workers that it has forked, it is the server. A worker that accepts on that port must not fail either.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sim_protocol::{Event, NodeIndex};
@@ -17,9 +18,17 @@ pub struct Server {
     pub process: Option<Pid>,
     /// The socket that the last server was found with.
     socket: Option<FileId>,
+    /// The live processes that have accepted a connection on the port.
+    pub workers: BTreeSet<Pid>,
 }
 
 impl Kernel {
+    /// The current process has accepted a connection on this `port`.
+    pub(crate) fn note_accept(&mut self, port: u16) {
+        let (pid, node) = (self.current.process, self.node_mut());
+        node.server.workers.extend((node.spec.port == Some(port)).then_some(pid));
+    }
+
     /// Call it when a socket has begun to listen, and when the server has closed one or has ended.
     pub(crate) fn find_server(&mut self, node: NodeIndex) {
         let Some(port) = self.nodes[node].spec.port else { return };

@@ -108,7 +108,8 @@ impl Kernel {
         };
         let (file, end) = (self.files.next_id(), self.end_at(id));
         end.owner = Owner::Socket(file);
-        let (peer, options) = (end.peer, end.options.clone());
+        let (port, peer, options) = (end.local.port(), end.peer, end.options.clone());
+        self.note_accept(port);
         let socket =
             Socket { options, ..Socket::new(State::Connected { end: id, is_reported: true }, false) };
         let fd = self.install_new(Kind::Socket(socket), flags | O_RDWR)?;

@@ -63,10 +63,13 @@ impl Kernel {
             }
         }
         let is_server = self.nodes[node].server.process.take_if(|server| *server == pid).is_some();
+        let is_failed_worker = self.nodes[node].server.workers.remove(&pid) && exit != Exit::Code(0);
         if self.guests[&guest].first_process == pid {
             self.emit(Event::Exited { guest, exit });
-        } else if is_server || self.nodes[node].spec.port.is_some() && matches!(exit, Exit::Signal(_)) {
-            self.emit(Event::ChildExited { guest, exit, is_server });
+        } else if is_server || is_failed_worker {
+            self.emit(Event::ChildExited { guest, exit, is_server: true });
+        } else if self.nodes[node].spec.port.is_some() && matches!(exit, Exit::Signal(_)) {
+            self.emit(Event::ChildExited { guest, exit, is_server: false });
         }
         if is_server {
             self.find_server(node);

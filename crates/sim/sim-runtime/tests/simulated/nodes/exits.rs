@@ -15,6 +15,7 @@ async fn each_crash_is_reported_once_with_the_process_that_had_it() {
         (format!("{server} kill -SEGV $!; wait; exit 1"), vec![(Command, signal("SIGSEGV"))]),
         (format!("{server} kill -KILL $!; sleep 100"), vec![(Server, signal("SIGKILL"))]),
         ("exec scenes inherited_port".to_owned(), vec![(Server, ExitStatus::Code(1))]),
+        ("exec scenes pre_forked".to_owned(), vec![(Server, ExitStatus::Code(2))]),
         (format!("{server} kill $!; sleep 100"), vec![]),
         (format!("{server} bash -c 'kill -ABRT $$'; sleep 100"), vec![(Helper, signal("SIGABRT"))]),
         (format!("{server} false; bash -c 'kill $$'; sleep 100"), vec![]),

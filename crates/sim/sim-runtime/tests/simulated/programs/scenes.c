@@ -219,6 +219,14 @@ static int connect_for_echoes(void) {
     return fd;
 }
 
+// A supervisor opens the port and keeps it. One child only inherits it, and another accepts on it. Each fails.
+static void pre_forked(void) {
+    int listener = listen_for_echoes();
+    if (!fork()) exit(1);
+    if (!fork()) accept(listener, 0, 0), exit(2);
+    connect_for_echoes(), pause();
+}
+
 // Connects to n1, and after a second sends 2 KiB every 10 ms. It prints how many KiB the socket took before it was full.
 static void fill_socket(void) {
     static char record[2048];
@@ -315,7 +323,7 @@ int main(int length, char **list) {
     SCENE(lost_update); SCENE(write_during_sync); SCENE(mapped_stores); SCENE(save); SCENE(echo_server); SCENE(echo_client);
     SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm); SCENE(ticker);
     SCENE(counted_wait); SCENE(stale_check); SCENE(busy_locks); SCENE(late_sync); SCENE(partial_sync); SCENE(repeated_msync);
-    SCENE(refusals); SCENE(many_mappings); SCENE(raw_second); SCENE(inherited_port); SCENE(fill_socket); SCENE(source_server); SCENE(fetch);
+    SCENE(refusals); SCENE(many_mappings); SCENE(raw_second); SCENE(inherited_port); SCENE(pre_forked); SCENE(fill_socket); SCENE(source_server); SCENE(fetch);
     SCENE(bind_port); SCENE(lingering_close);
     return 2;
 }
