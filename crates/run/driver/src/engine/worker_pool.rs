@@ -124,6 +124,11 @@ impl WorkerPool {
         self.worker_context.final_reads_timeout(plan)
     }
 
+    /// That of each request of a source.
+    pub fn timeout(&self, is_final: bool) -> Duration {
+        if is_final { self.final_timeout } else { self.worker_context.timeout }
+    }
+
     pub fn limit_clock(&self) -> Arc<LimitClock> {
         self.worker_context.limit_clock.clone()
     }
@@ -329,7 +334,7 @@ impl WorkerPool {
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             is_repeatable_write: source.can_repeat_write(&started.job),
-            timeout: if source.is_final() { self.final_timeout } else { self.worker_context.timeout },
+            timeout: self.timeout(source.is_final()),
             started,
         }
     }

@@ -263,6 +263,19 @@ async fn a_fifo_drain_asks_the_node_that_serves_before_one_that_would_excuse_a_l
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fifo_drain_does_not_send_a_slow_store_so_much_that_its_dequeues_time_out() {
+    let rig = Rig::start("model = 'fifo-queue'\nkeys = 600\nworkers = 1800\naudit_queues = 0").await;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    rig.ask(Stop::default()).await;
+    rig.store.state().slow_node = Some((NodeId(0), Instant::now()));
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    let record = rig.record().await;
+    let (ok, others): (Vec<_>, Vec<_>) =
+        record.iter().filter(|timed| timed.is_final).partition(|timed| timed.op.is_ok());
+    assert_eq!((ok.len() >= 1800, others.len()), (true, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backlog_that_answers_empty_nine_times_in_ten_is_drained_without_pauses() {
     let rig = Rig::start(
         &QUEUES.replace("enqueue = 2, dequeue = 1", "enqueue = 1").replace("keys = 3", "keys = 1"),

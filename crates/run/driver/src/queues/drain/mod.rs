@@ -17,7 +17,9 @@
 mod early;
 mod probes;
 mod sweep;
+mod windows;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
@@ -30,7 +32,9 @@ use tokio_util::sync::CancellationToken;
 use self::early::Early;
 use self::probes::{Kind, Probes};
 use self::sweep::{Deliveries, Sweep};
+use self::windows::Windows;
 use crate::Search;
+use crate::availability::limit_clock::LimitClock;
 use crate::engine::job::Source;
 use crate::engine::worker_pool::WorkerPool;
 
@@ -124,14 +128,27 @@ pub async fn search(
 #[error("{0}")]
 struct NotDrained(String);
 
+/// For how long a step may make no progress.
+struct Limit {
+    length: Duration,
+    clock: Arc<LimitClock>,
+}
+
+impl Limit {
+    fn has_run_out(&self, since: Instant, now: Instant) -> bool {
+        now - since > self.length && self.clock.has_run_out(self.length, since, now)
+    }
+}
+
 struct Drain<'a> {
     worker_pool: &'a mut WorkerPool,
     down: &'a [NodeId],
     /// `None` for the last drain.
     resumed: Option<CancellationToken>,
     redelivery: Duration,
-    limit: Duration,
+    limit: Limit,
     deliveries: Deliveries,
+    windows: Windows,
 }
 
 impl<'a> Drain<'a> {
@@ -142,8 +159,12 @@ impl<'a> Drain<'a> {
         resumed: Option<CancellationToken>,
     ) -> Drain<'a> {
         let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan));
-        let limit = worker_pool.final_reads_timeout(plan) + redelivery;
-        Drain { worker_pool, down, resumed, redelivery, limit, deliveries }
+        let limit = Limit {
+            length: worker_pool.final_reads_timeout(plan) + redelivery,
+            clock: worker_pool.limit_clock(),
+        };
+        let windows = Windows::new(worker_pool.timeout(resumed.is_none()));
+        Drain { worker_pool, down, resumed, redelivery, limit, deliveries, windows }
     }
 
     /// Most of a long run's FIFO queues were emptied during the load, and each node's answer that they still are binds it.
@@ -181,7 +202,7 @@ impl<'a> Drain<'a> {
             let detail = format!(
                 "{key} redelivered one message that was left unacknowledged, and not another within {:?}, so it may \
                  drop such messages; if the store takes longer, raise workload.redelivery",
-                self.limit
+                self.limit.length
             );
             self.worker_pool.log_not_redelivered(detail).await;
         }
@@ -209,16 +230,17 @@ impl<'a> Drain<'a> {
             let backlog_before = self.deliveries.of_the_load();
             self.sweep(&pending, waiting).await?;
             pending.retain(|&key| !probes.all_arrived(key, &self.deliveries));
-            let waited = self.deliveries.last_progress().max(began).elapsed();
-            if waited > self.limit {
+            let since = self.deliveries.last_progress().max(began);
+            let (waited, is_late) = (since.elapsed(), self.limit.has_run_out(since, Instant::now()));
+            if is_late {
                 // A queue that loses messages loses probes too, and must still be checked.
                 pending.retain(|&key| !probes.enough_arrived(key, &self.deliveries));
             }
             let Some(&key) = pending.first() else { return Ok(probes) };
-            if waited > self.limit {
-                return Err(probes.timed_out(key, &self.deliveries, self.limit).into());
+            if is_late {
+                return Err(probes.timed_out(key, &self.deliveries, self.limit.length).into());
             }
-            let (queues, left) = (queues(&pending), (self.limit - waited).as_secs());
+            let (queues, left) = (queues(&pending), self.limit.length.saturating_sub(waited).as_secs());
             waiting = format!("{queues} to {} a {kind} (gives up in {left}s)", kind.verb());
             self.worker_pool.scoreboard().set_waiting(Some(waiting.clone()));
             if self.deliveries.of_the_load() > backlog_before {
@@ -254,9 +276,10 @@ impl<'a> Drain<'a> {
             }
             if (unfinished.len(), unclean.len()) < fewest {
                 (fewest, last_fewer) = ((unfinished.len(), unclean.len()), Instant::now());
-            } else if self.deliveries.last_progress().max(last_fewer).elapsed() > self.limit {
+            } else if self.limit.has_run_out(self.deliveries.last_progress().max(last_fewer), Instant::now())
+            {
                 let why = "dequeues kept delivering the same messages, or kept having an unknown outcome";
-                return Err(NotDrained(format!("for {:?}, {why}", self.limit)).into());
+                return Err(NotDrained(format!("for {:?}, {why}", self.limit.length)).into());
             }
         }
         Ok(())
@@ -266,7 +289,7 @@ impl<'a> Drain<'a> {
         let text = format!(
             "every node to answer empty for {} (gives up after {:?} without a new message)",
             queues(keys),
-            self.limit
+            self.limit.length
         );
         self.sweep(keys, text).await
     }
@@ -275,7 +298,15 @@ impl<'a> Drain<'a> {
     async fn sweep(&mut self, keys: &[Key], waiting: String) -> anyhow::Result<Vec<Key>> {
         let display = (self.worker_pool.scoreboard().clone(), waiting);
         let lanes = self.worker_pool.survey().await;
-        let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit, display)?;
+        let mut sweep = Sweep::new(
+            keys,
+            lanes,
+            self.down,
+            &mut self.deliveries,
+            &mut self.windows,
+            &self.limit,
+            display,
+        )?;
         run(self.worker_pool, &mut sweep, self.resumed.as_ref()).await?;
         Ok(sweep.into_unclean()?)
     }

@@ -186,7 +186,7 @@ impl Probes {
     async fn enqueue(&mut self, drain: &mut Drain<'_>, role: Role, keys: Vec<Key>) -> anyhow::Result<()> {
         let is_unowed = (self.kind, role) == (Kind::LastMarker, Role::Filler);
         let intent = if is_unowed { Intent::EnqueueUnowed } else { Intent::Enqueue };
-        let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit);
+        let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit.length);
         loop {
             let ((accepted, in_doubt), since) = (Default::default(), Instant::now());
             let mut source =
@@ -209,7 +209,7 @@ impl Probes {
                     .for_each(|&key| self.sent.entry(key).or_default().has_unknown_filler = true);
             }
             let Some(key) = to_send.front() else { return Ok(()) };
-            if last_accepted.elapsed() > limit {
+            if drain.limit.has_run_out(last_accepted, Instant::now()) {
                 return Err(NotDrained(format!("{key} did not accept a new message within {limit:?}")).into());
             }
             let refusing = Vec::from_iter(FxHashSet::from_iter(to_send.iter().copied()));

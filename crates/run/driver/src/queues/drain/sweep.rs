@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use adapters::Key;
 use history::{NodeId, OpId, Reply, Value, count};
@@ -16,8 +15,8 @@ use record::Answer;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
-use super::NotDrained;
-use crate::backlog::Backlog;
+use super::windows::Windows;
+use super::{Limit, NotDrained};
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
 use crate::progress::Scoreboard;
@@ -127,14 +126,13 @@ impl Deliveries {
 }
 
 pub struct Sweep<'a> {
-    to_ask: Backlog<(Key, NodeId)>,
+    to_ask: &'a mut Windows,
     queues: FxHashMap<Key, Queue>,
-    in_flight: usize,
     unclean: FxHashSet<Key>,
     deliveries: &'a mut Deliveries,
     /// When the sweep began, or last got one of the answers of "empty" that it needs.
     last_empty: Instant,
-    limit: Duration,
+    limit: &'a Limit,
     /// Where to show what the drain is waiting for.
     display: (Scoreboard, String),
 }
@@ -156,10 +154,12 @@ impl<'a> Sweep<'a> {
         lanes: &Lanes,
         down: &[NodeId],
         deliveries: &'a mut Deliveries,
-        limit: Duration,
+        to_ask: &'a mut Windows,
+        limit: &'a Limit,
         display: (Scoreboard, String),
     ) -> Result<Sweep<'a>, NotDrained> {
-        let (mut to_ask, mut queues) = (Vec::new(), FxHashMap::default());
+        let mut queues = FxHashMap::default();
+        to_ask.clear();
         for key in lanes.by_shard(keys.iter().copied()) {
             let nodes: Vec<_> =
                 lanes.nodes_of(key).iter().copied().filter(|node| !down.contains(node)).collect();
@@ -184,37 +184,30 @@ impl<'a> Sweep<'a> {
                 next_nodes.rotate_left(first.unwrap_or(key.0 as usize % unanswered));
                 1
             };
-            to_ask.extend(next_nodes.drain(..at_once).map(|node| (key, node)));
+            next_nodes.drain(..at_once).for_each(|node| to_ask.push(key, node, false));
             queues.insert(key, Queue { nodes, unanswered, next_nodes, has_failed: false });
         }
         let (unclean, last_empty) = (FxHashSet::default(), Instant::now());
-        let to_ask = Backlog::from_iter(to_ask);
-        Ok(Sweep { to_ask, queues, in_flight: 0, unclean, deliveries, last_empty, limit, display })
+        Ok(Sweep { to_ask, queues, unclean, deliveries, last_empty, limit, display })
     }
 
     /// The queues whose sweep was not clean. Fails if the sweep gave up.
     pub fn into_unclean(self) -> Result<Vec<Key>, NotDrained> {
-        let Some((key, node)) = self.to_ask.oldest() else { return Ok(Vec::from_iter(self.unclean)) };
+        let Some((key, node)) = self.to_ask.unsent() else { return Ok(Vec::from_iter(self.unclean)) };
         let failed = match self.deliveries.serves {
             Serves::All => format!("{node} did not answer"),
             Serves::Leader => "no node answered".to_owned(),
         };
-        Err(NotDrained(format!("{failed} that {key} is empty within {:?}", self.limit)))
+        Err(NotDrained(format!("{failed} that {key} is empty within {:?}", self.limit.length)))
     }
 }
 
 impl Source for Sweep<'_> {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        // A retry that its node can't take must not cost an ordinary request its turn.
-        let (key, permit) = (0..2).find_map(|_| {
-            let (key, node) = self.to_ask.pop()?;
+        let (key, permit) = self.to_ask.send(|key, node| {
             let permit = lanes.only(node, key, Intent::Dequeue, now);
-            if permit.is_none() {
-                self.to_ask.push((key, node), self.queues[&key].has_failed);
-            }
-            Some((key, permit?))
+            permit.map(|permit| (key, permit)).ok_or_else(|| self.queues[&key].has_failed)
         })?;
-        self.in_flight += 1;
         Some(Job {
             key,
             intent: Intent::Dequeue,
@@ -227,8 +220,8 @@ impl Source for Sweep<'_> {
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
-        self.in_flight -= 1;
         let (key, mut node) = (job.key, job.permit.lane.node);
+        self.to_ask.settle(node, now - job.permit.granted, matches!(answer, Answer::Ok(_)));
         let queue = self.queues.get_mut(&key).expect("a sweep asks only about its queues");
         queue.has_failed |= !matches!(answer, Answer::Ok(_));
         if let Answer::Ok(_) = answer {
@@ -242,7 +235,7 @@ impl Source for Sweep<'_> {
             queue.unanswered -= 1;
             self.last_empty = now;
             if let Some(next) = queue.next_nodes.pop_front() {
-                self.to_ask.push((key, next), queue.has_failed);
+                self.to_ask.push(key, next, queue.has_failed);
             }
             return;
         }
@@ -253,7 +246,7 @@ impl Source for Sweep<'_> {
             queue.next_nodes.push_back(std::mem::replace(&mut node, next));
         }
         // An audit queue may need thousands of dequeues, one after another, so none may wait behind all the other queues.
-        self.to_ask.push((key, node), queue.has_failed || self.deliveries.serial.contains(&key.0));
+        self.to_ask.push(key, node, queue.has_failed || self.deliveries.serial.contains(&key.0));
         if *answer != Answer::Failed {
             self.unclean.insert(key);
         }
@@ -266,10 +259,10 @@ impl Source for Sweep<'_> {
         {
             // A queue that mostly answers "empty" would otherwise end each sweep after a message or two.
             let least = if self.deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
-            let has_room = self.to_ask.len() < MAX_PENDING_DEQUEUES;
+            let has_room = self.to_ask.waiting() < MAX_PENDING_DEQUEUES;
             let more = least.saturating_sub(queue.unanswered).max(has_room.into());
             queue.unanswered += more;
-            (0..more).for_each(|_| self.to_ask.push((key, node), queue.has_failed));
+            (0..more).for_each(|_| self.to_ask.push(key, node, queue.has_failed));
         }
     }
 
@@ -282,7 +275,7 @@ impl Source for Sweep<'_> {
     }
 
     fn is_over(&self, now: Instant) -> bool {
-        let is_stuck = now - self.deliveries.last_progress.max(self.last_empty) > self.limit;
-        (self.to_ask.is_empty() && self.in_flight == 0) || is_stuck
+        self.to_ask.is_idle()
+            || self.limit.has_run_out(self.deliveries.last_progress.max(self.last_empty), now)
     }
 }
