@@ -235,8 +235,13 @@ impl Listener {
 }
 
 /// As `/proc/PID/fd` shows it.
-pub fn socket_file(inode: u64) -> PathBuf {
+fn socket_file(inode: u64) -> PathBuf {
     format!("socket:[{inode}]").into()
+}
+
+/// The [files](socket_file) of the sockets that listen on the `port`.
+pub fn listeners_on(port: u16) -> Result<HashSet<PathBuf>> {
+    Ok(listeners()?.iter().filter(|it| it.port == port).map(Listener::file).collect())
 }
 
 /// The [files](socket_file) of the established connections to the local `port`.

@@ -595,7 +595,7 @@ impl Store {
             .then(|| self.limiter.next_check())
             .into_iter()
             .chain(server)
-            .chain(self.supervisor().and(self.supervised.listeners()).map(|_| self.workers.next_look()))
+            .chain(self.supervisor().and(self.supervised.served_port()).map(|_| self.workers.next_look()))
             .chain(self.supervisor().and(self.supervised.reaping_deadline()))
             .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
@@ -618,8 +618,8 @@ impl Store {
         self.note_workers_exits()?;
         let was_known = self.supervised.is_known();
         self.supervised.search(supervisor, tracer)?;
-        if let Some((port, sockets)) = self.supervised.listeners() {
-            self.workers.look(self.supervised.pid().unwrap_or(supervisor), port, sockets)?;
+        if let Some(port) = self.supervised.served_port() {
+            self.workers.look(self.supervised.pid().unwrap_or(supervisor), port)?;
         }
         // Any number of short-lived servers may have come and gone unseen since the last one.
         if !was_known && self.supervised.is_known() && std::mem::replace(&mut self.has_had_server, true) {
@@ -646,7 +646,8 @@ impl Store {
     fn note_workers_exits(&mut self) -> Result<()> {
         for (worker, status) in self.workers.take_exits() {
             let may_be_asked = status == ExitStatus::Unknown && self.stop_request.is_some();
-            if !(status.is_graceful() || status.is_crash_signal() || may_be_asked) {
+            let is_exception = status.is_crash_signal() && matches!(status, ExitStatus::Signal(_));
+            if !(status.is_graceful() || is_exception || may_be_asked) {
                 self.note_exit_of_server(worker, status, Duration::ZERO)?;
             }
         }

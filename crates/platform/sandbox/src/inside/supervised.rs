@@ -104,9 +104,9 @@ impl SupervisedServer {
         if let Server::Supervised(pid, _) = self.server { Some(pid) } else { None }
     }
 
-    /// The port and the sockets that listen on it, once the server is known.
-    pub fn listeners(&self) -> Option<(u16, &[u64])> {
-        Some((self.port.filter(|_| self.is_known())?, &self.sockets))
+    /// The port, once its server is known.
+    pub fn served_port(&self) -> Option<u16> {
+        self.port.filter(|_| self.is_known())
     }
 
     pub fn is_known(&self) -> bool {

@@ -3,7 +3,7 @@
 //! Under socket activation, or in a pre-forking server, the process that [opened the port](super::supervised) only
 //! supervises. A helper, such as the writer of a snapshot, inherits the listening socket and its parent's connections too, and
 //! may fail in a healthy store. So a *worker* is a holder of that socket which is seen to accept: it gains a connection, or
-//! has several although the port's owner has never had one.
+//! has several although its parent only supervises.
 
 use std::collections::{BTreeMap, HashSet};
 use std::os::fd::{AsFd, OwnedFd};
@@ -26,6 +26,8 @@ type Files = HashSet<PathBuf>;
 #[derive(Default)]
 pub struct Workers {
     look_at: Option<Instant>,
+    /// The sockets that listened on the port at the last look. A worker may add its own, with `SO_REUSEPORT`.
+    listeners: Files,
     /// The processes that need no further look, since they lack the listening socket.
     others: HashSet<Pid>,
     /// Those that hold it and have not been seen to accept, each with its files at the last look.
@@ -40,8 +42,8 @@ impl Workers {
         self.look_at.unwrap_or_else(Instant::now)
     }
 
-    /// Looks for new workers, if that is due. The `owner` listens on the `port` with these `sockets`.
-    pub fn look(&mut self, owner: Pid, port: u16, sockets: &[u64]) -> Result<()> {
+    /// Looks for new workers, if that is due. The `owner` is the topmost process that listens on the `port`.
+    pub fn look(&mut self, owner: Pid, port: u16) -> Result<()> {
         if self.look_at.is_some_and(|at| at > Instant::now()) {
             return Ok(());
         }
@@ -49,14 +51,15 @@ impl Workers {
         // A worker that outlives the owner takes its place, and is watched as that.
         self.workers.remove(&owner);
         let all: HashSet<Pid> = HashSet::from_iter(processes::numbered("/proc")?);
-        self.others.retain(|pid| all.contains(pid));
+        let earlier_listeners = std::mem::replace(&mut self.listeners, processes::listeners_on(port)?);
+        self.others.retain(|pid| all.contains(pid) && self.listeners == earlier_listeners);
         let is_known = |pid: &Pid| {
             [owner, Pid::this()].contains(pid) || self.others.contains(pid) || self.workers.contains_key(pid)
         };
-        let (holders, others): (BTreeMap<Pid, Files>, BTreeMap<Pid, Files>) =
-            (all.iter()).filter(|pid| !is_known(pid)).map(|&pid| (pid, files_of(pid))).partition(
-                |(_, files)| sockets.iter().any(|&socket| files.contains(&processes::socket_file(socket))),
-            );
+        let (holders, others): (BTreeMap<Pid, Files>, BTreeMap<Pid, Files>) = (all.iter())
+            .filter(|pid| !is_known(pid))
+            .map(|&pid| (pid, files_of(pid)))
+            .partition(|(_, files)| !files.is_disjoint(&self.listeners));
         self.others.extend(others.into_keys());
         let earlier = std::mem::replace(&mut self.candidates, holders);
         if self.candidates.is_empty() {
@@ -66,11 +69,14 @@ impl Workers {
         if self.accepting_owner != Some(owner) && !files_of(owner).is_disjoint(&connections) {
             self.accepting_owner = Some(owner);
         }
-        let only_supervises = self.accepting_owner != Some(owner);
+        let idle =
+            self.candidates.iter().filter(|(_, files)| files.is_disjoint(&connections)).map(|(&pid, _)| pid);
+        let supervisors = Vec::from_iter(idle.chain((self.accepting_owner != Some(owner)).then_some(owner)));
         let accepts = |pid: &Pid, files: &mut Files| {
             let held = || files.intersection(&connections);
             earlier.get(pid).is_some_and(|earlier| held().any(|file| !earlier.contains(file)))
-                || only_supervises && held().count() > 1
+                || held().count() > 1
+                    && processes::parent_of(*pid).is_some_and(|it| supervisors.contains(&it))
         };
         let found = self.candidates.extract_if(.., accepts);
         self.workers.extend(found.filter_map(|(pid, _)| Some((pid, open_pidfd(pid).ok()?))));

@@ -196,6 +196,25 @@ async fn a_canary_that_never_comes_back_is_logged_and_the_drain_goes_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_canary_that_is_held_back_at_the_tail_after_its_first_delivery_is_pushed_through() {
+    let rig = emptied(|store| (store.held_back, store.requeues_at_tail) = (3, true)).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    let is_logged = |event: &RunEvent| matches!(event, RunEvent::Reply(ReplyEvent::NotRedelivered { .. }));
+    assert!(!rig.events().await.iter().any(|logged| is_logged(&logged.event)));
+    assert!(is_legal(&rig).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_pushes_a_message_through_that_is_held_back() {
+    let rig = Rig::start(&QUEUES.replace("keys = 3", "keys = 1")).await;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    rig.ask(Stop::default()).await;
+    rig.store.state().held_back = 5;
+    rig.ask(driver::Search { keys: vec![0], waiting: String::new(), is_early: false }).await;
+    assert!(is_legal(&rig).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_down_is_not_waited_for() {
     let rig = loaded(|store| store.frozen = Some(NodeId(2))).await;
     assert_eq!(rig.ask(Drain { down: vec![NodeId(2)], ..Drain::default() }).await, Drained::Yes);

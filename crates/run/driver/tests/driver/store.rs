@@ -96,6 +96,8 @@ pub struct State {
     pub enqueues_to_keep: usize,
     /// So many deliveries delete their message without waiting for the acknowledgement.
     pub deliveries_to_forget: usize,
+    /// A message goes to the tail of its queue as it is delivered.
+    pub requeues_at_tail: bool,
     /// A delivery is hidden until the adapter closes its consumers.
     pub holds_until_closed: bool,
     /// The requests with these numbers fail, on connections that stay open.
@@ -289,6 +291,11 @@ impl Store {
                 if state.deliveries_to_forget > 0 {
                     state.deliveries_to_forget -= 1;
                     held.retain(|entry| entry.value != message);
+                }
+                if state.requeues_at_tail {
+                    let delivered = held.iter().position(|entry| entry.value == message);
+                    let delivered = delivered.and_then(|index| held.remove(index));
+                    held.extend(delivered);
                 }
                 return Ok(Response::Delivered(message));
             }

@@ -110,11 +110,14 @@ pub async fn search(
     let keys: Vec<Key> = search.keys.into_iter().map(Key).collect();
     keys.iter().for_each(|&key| drain.deliveries.distrust_empty_answers(key));
     let outcome = async {
-        while began.elapsed() < Search::TIME {
+        Probes::push_through(&mut drain, &keys).await?;
+        loop {
             drain.sweep(&keys, search.waiting.clone()).await?;
             sleep(POLL_INTERVALS.0).await;
+            if began.elapsed() >= Search::TIME {
+                return anyhow::Ok(());
+            }
         }
-        anyhow::Ok(())
     }
     .await;
     match outcome {
@@ -195,7 +198,6 @@ impl<'a> Drain<'a> {
 
     /// The drain goes on, since such a queue may have lost the load's messages too, which only the drain can prove.
     async fn report_missing_canary(&mut self, canaries: &Probes, keys: &[Key]) {
-        canaries.stop_withholding_acknowledgements();
         let is_last_drain = self.resumed.is_none();
         let owes = |&&key: &&Key| is_last_drain && canaries.owes_a_redelivery(key, &self.deliveries);
         if let Some(key) = keys.iter().find(owes) {
@@ -229,6 +231,7 @@ impl<'a> Drain<'a> {
         loop {
             let backlog_before = self.deliveries.of_the_load();
             self.sweep(&pending, waiting).await?;
+            probes.limit_canaries(&pending, &self.deliveries);
             pending.retain(|&key| !probes.all_arrived(key, &self.deliveries));
             let since = self.deliveries.last_progress().max(began);
             let (waited, is_late) = (since.elapsed(), self.limit.has_run_out(since, Instant::now()));
@@ -253,7 +256,7 @@ impl<'a> Drain<'a> {
                 may_close = false;
             }
             if interval > POLL_INTERVALS.0 {
-                probes.send_fillers(self, &pending).await?;
+                probes.send_fillers(self, &pending, waited > self.redelivery).await?;
             }
             sleep(interval).await;
             interval = POLL_INTERVALS.1.min(2 * interval);

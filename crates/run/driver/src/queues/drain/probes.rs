@@ -25,6 +25,8 @@ use crate::queues::unacknowledged::Unacknowledged;
 /// all queues.
 const MIN_FILLERS: usize = 8;
 const MAX_FILLERS: usize = 4096;
+/// For one queue, in each step.
+const MAX_FILLERS_OF_A_SEARCH: usize = 24;
 /// If enqueues fail and none is accepted for this long, their queues may be full.
 const SWEEP_AFTER: Duration = Duration::from_millis(250);
 
@@ -93,11 +95,25 @@ impl Probes {
         Ok(probes)
     }
 
-    /// Sends fillers to those of `keys` that have an undelivered probe. Their number doubles until one is
-    /// delivered, since a consumer whose log has lost its tail skips as many new messages as were lost.
-    pub async fn send_fillers(&mut self, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<()> {
+    /// Sends unowed fillers, since the markers may have missed the partition that holds a missing message back.
+    pub async fn push_through(drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<()> {
+        let unacknowledged = drain.worker_pool.unacknowledged();
+        let mut probes = Probes { kind: Kind::LastMarker, sent: FxHashMap::default(), unacknowledged };
+        let each = (MAX_FILLERS / keys.len().max(1)).clamp(MIN_FILLERS, MAX_FILLERS_OF_A_SEARCH);
+        probes.enqueue(drain, Role::Filler, keys.repeat(each)).await
+    }
+
+    /// Sends fillers to those of `keys` that have an undelivered probe, or to all if even a redelivery `is_overdue`, which a
+    /// queue may have put at its tail. Their number doubles until one is delivered, since a consumer whose log has lost its
+    /// tail skips as many new messages as were lost.
+    pub async fn send_fillers(
+        &mut self,
+        drain: &mut Drain<'_>,
+        keys: &[Key],
+        is_overdue: bool,
+    ) -> anyhow::Result<()> {
         let deliveries = &drain.deliveries;
-        let is_late = |&key: &Key| !self.all_delivered(key, deliveries);
+        let is_late = |&key: &Key| is_overdue || !self.all_delivered(key, deliveries);
         let share = MAX_FILLERS / keys.len();
         let batch = |key: Key| {
             let fillers = &self.sent[&key].fillers;
@@ -131,10 +147,11 @@ impl Probes {
         *has_unknown_filler || fillers.iter().any(|&value| deliveries.count(value) == 0)
     }
 
-    /// From now on every delivery is acknowledged, since nothing would wait for it to be repeated.
-    pub fn stop_withholding_acknowledgements(&self) {
-        let values = self.sent.keys().flat_map(|&key| self.values(key));
-        values.for_each(|value| self.unacknowledged.withdraw(value));
+    /// Has the further deliveries acknowledged in each of those queues that has delivered its canaries.
+    pub fn limit_canaries(&self, keys: &[Key], deliveries: &Deliveries) {
+        let done =
+            keys.iter().filter(|&&key| self.kind == Kind::Canary && self.all_delivered(key, deliveries));
+        done.flat_map(|&key| self.values(key)).for_each(|value| self.unacknowledged.withdraw(value));
     }
 
     /// Whether the probes that are missing can be given up. That takes one redelivery, or the delivery of a
@@ -174,7 +191,11 @@ impl Probes {
     }
 
     fn arrived(&self, key: Key, deliveries: &Deliveries) -> impl Iterator<Item = i64> {
-        self.values(key).filter(|&value| self.has_arrived(value, deliveries))
+        // Where acknowledgements are awaited, a message that got one proves nothing about redelivery.
+        let is_left = |value: &i64| self.unacknowledged.contains(*value);
+        let is_any_left = self.values(key).any(|value| is_left(&value));
+        self.values(key)
+            .filter(move |value| (is_left(value) || !is_any_left) && self.has_arrived(*value, deliveries))
     }
 
     /// A store that awaits no acknowledgement hides nothing, so there a canary has no second delivery.
@@ -227,7 +248,7 @@ impl Probes {
             deliveries.expect_probe(value);
             sent.probes.push(value);
         }
-        if self.kind == Kind::Canary {
+        if self.kind == Kind::Canary && (role == Role::Probe || !self.all_delivered(key, deliveries)) {
             self.unacknowledged.request(value);
         }
     }

@@ -221,7 +221,7 @@ impl Source for Sweep<'_> {
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
         let (key, mut node) = (job.key, job.permit.lane.node);
-        self.to_ask.settle(node, now - job.permit.granted, matches!(answer, Answer::Ok(_)));
+        self.to_ask.settle(node, now - job.permit.granted, answer);
         let queue = self.queues.get_mut(&key).expect("a sweep asks only about its queues");
         queue.has_failed |= !matches!(answer, Answer::Ok(_));
         if let Answer::Ok(_) = answer {

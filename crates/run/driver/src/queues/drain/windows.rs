@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use adapters::Key;
-use history::NodeId;
+use history::{NodeId, Reply};
+use record::Answer;
 
 use crate::backlog::Backlog;
 
 const MIN_WINDOW: usize = 2;
+/// An answer of "empty" may cost the store far less than the deliveries that follow it, so only those open a window further.
+const MAX_WINDOW_BY_EMPTY_ANSWERS: usize = 8;
 /// An answer is slow once it has used one part in so many of the time that the quickest answer left of the timeout. A window can
 /// double before its delay shows, which still leaves a third.
 const SLACK_DIVISOR: u32 = 3;
@@ -27,7 +30,8 @@ pub struct Windows {
 struct Window {
     size: usize,
     in_flight: usize,
-    quickest: Duration,
+    /// Among the answers of "empty", for which a store may wait, and among the deliveries.
+    quickest: [Duration; 2],
     to_ask: Backlog<Key>,
 }
 
@@ -42,7 +46,7 @@ impl Windows {
     }
 
     pub fn push(&mut self, key: Key, node: NodeId, is_retry: bool) {
-        let (quickest, count) = (self.timeout, self.windows.len().max(usize::from(node.0) + 1));
+        let (quickest, count) = ([self.timeout; 2], self.windows.len().max(usize::from(node.0) + 1));
         let new = || Window { size: MIN_WINDOW, in_flight: 0, quickest, to_ask: Backlog::from_iter([]) };
         self.windows.resize_with(count, new);
         self.windows[usize::from(node.0)].to_ask.push(key, is_retry);
@@ -70,14 +74,18 @@ impl Windows {
     }
 
     /// A request to the `node` has ended, and `took` so long.
-    pub fn settle(&mut self, node: NodeId, took: Duration, is_ok: bool) {
+    pub fn settle(&mut self, node: NodeId, took: Duration, answer: &Answer) {
         let window = &mut self.windows[usize::from(node.0)];
+        let (is_ok, is_delivery) =
+            (matches!(answer, Answer::Ok(_)), matches!(answer, Answer::Ok(Reply::Saw(Some(_)))));
+        let quickest = &mut window.quickest[usize::from(is_delivery)];
         if is_ok {
-            window.quickest = window.quickest.min(took);
+            *quickest = took.min(*quickest);
         }
-        if took >= window.quickest + (self.timeout - window.quickest) / SLACK_DIVISOR {
+        let may_grow = is_delivery || is_ok && window.size < MAX_WINDOW_BY_EMPTY_ANSWERS;
+        if took >= *quickest + (self.timeout - *quickest) / SLACK_DIVISOR {
             window.size = MIN_WINDOW.max(window.size - 1);
-        } else if is_ok && 2 * window.in_flight > window.size {
+        } else if may_grow && 2 * window.in_flight > window.size {
             // A window that is mostly unused has not been tried.
             window.size += 1;
         }
@@ -95,5 +103,31 @@ impl Windows {
     /// Some request that is still to be sent.
     pub fn unsent(&self) -> Option<(Key, NodeId)> {
         (0..).zip(&self.windows).find_map(|(node, window)| Some((*window.to_ask.oldest()?, NodeId(node))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many dequeues are in flight at once after 20 rounds, in each of which all get that `answer` in the time that it `took`.
+    fn window_after(windows: &mut Windows, took: Duration, answer: &Answer) -> usize {
+        let round = |_| {
+            (0..100).for_each(|key| windows.push(Key(key), NodeId(0), false));
+            let sent = std::iter::from_fn(|| windows.send(|_, _| Ok(()))).count();
+            (0..sent).for_each(|_| windows.settle(NodeId(0), took, answer));
+            sent
+        };
+        Vec::from_iter((0..20).map(round))[19]
+    }
+
+    #[test]
+    fn only_deliveries_open_a_window_wide_and_a_long_poll_does_not_close_it() {
+        let (mut windows, millis) = (Windows::new(Duration::from_secs(1)), Duration::from_millis);
+        let [empty, delivery] = [None, Some(1.into())].map(|value| Answer::Ok(Reply::Saw(value)));
+        assert_eq!(window_after(&mut windows, millis(400), &empty), MAX_WINDOW_BY_EMPTY_ANSWERS);
+        assert!(window_after(&mut windows, millis(1), &delivery) > 100);
+        assert!(window_after(&mut windows, millis(400), &empty) > 100);
+        assert_eq!(window_after(&mut windows, millis(400), &delivery), MIN_WINDOW);
     }
 }
