@@ -83,12 +83,8 @@ impl CpuMeter {
             let before = std::mem::replace(&mut samples.last, CpuTime::read());
             let (usage, wakeup) =
                 (samples.last.since(&before), std::mem::take(&mut *lock(&self.latest_wakeup)));
-            let share = share(usage);
-            let percent = (100.0 * share) as u8;
-            if percent < CALM_PERCENT {
-                // The run's own threads may have caused the rest of a delay.
-                let taken = Duration::from_secs_f64(usage.elapsed * (1.0 - share));
-                samples.starved.push_back((before.at, samples.last.at, percent, wakeup.min(taken)));
+            if let Some((percent, wakeup)) = starvation(usage, wakeup) {
+                samples.starved.push_back((before.at, samples.last.at, percent, wakeup));
                 samples.starved.drain(..samples.starved.len().saturating_sub(SAMPLES_KEPT));
                 samples.count += 1;
             }
@@ -110,8 +106,9 @@ impl CpuMeter {
     }
 }
 
-/// From 0 to 1.
-fn share(Usage { elapsed, cores, busy, stolen, own, waited, quota, throttled }: Usage) -> f64 {
+/// The share in percent, and how much of the latest `wakeup` the run did not cause. `None` if the machine was calm.
+fn starvation(usage: Usage, wakeup: Duration) -> Option<(u8, Duration)> {
+    let Usage { elapsed, cores, busy, stolen, own, waited, store, store_waited, quota, throttled } = usage;
     let left = |lost: f64, whole: f64| if lost > 0.0 { (1.0 - lost / whole).max(0.0) } else { 1.0 };
     // A processor that is nearly idle has a high ratio of steal, and loses next to nothing.
     let of_host = left(stolen, busy.max(elapsed));
@@ -122,7 +119,13 @@ fn share(Usage { elapsed, cores, busy, stolen, own, waited, quota, throttled }: 
         left(waited, own + waited),
         left(waited, elapsed),
     ];
-    of_host * of_quota * bounds.into_iter().fold(0.0, f64::max)
+    let of_run = of_host * of_quota * bounds.into_iter().fold(0.0, f64::max);
+    // The tester's polls and heartbeats cost as much as ever, so a store that wants more has only what they leave.
+    let of_store = (of_run * left(own - store, own)).max(of_host * left(store_waited, elapsed)).min(of_run);
+    // A thread that wakes also queues behind each of the store's that is ready to run.
+    let queued = ((store + store_waited) / (cores.max(1.0) * elapsed)).max(1.0);
+    let wakeup = wakeup.div_f64(queued).min(Duration::from_secs_f64(elapsed * (1.0 - of_run)));
+    (100.0 * of_run < CALM_PERCENT.into()).then_some(((100.0 * of_store).round() as u8, wakeup))
 }
 
 #[cfg(test)]
@@ -136,12 +139,14 @@ mod tests {
         stolen: 0.0,
         own: 0.0,
         waited: 0.0,
+        store: 0.0,
+        store_waited: 0.0,
         quota: 0.0,
         throttled: 0.0,
     };
 
     fn percent(usage: Usage) -> u8 {
-        (100.0 * share(usage)).round() as u8
+        starvation(usage, Duration::ZERO).map_or(100, |(percent, _)| percent)
     }
 
     #[test]
@@ -157,7 +162,20 @@ mod tests {
     fn a_store_that_spins_starves_nobody_and_neither_does_a_neighbour_that_nobody_waits_for() {
         assert_eq!(percent(IDLE), 100);
         assert_eq!(percent(Usage { busy: 1.0, own: 1.0, waited: 99.0, ..IDLE }), 100);
-        assert_eq!(percent(Usage { cores: 32.0, busy: 30.0, own: 2.0, waited: 0.02, ..IDLE }), 99);
-        assert_eq!(percent(Usage { busy: 0.02, stolen: 0.01, own: 0.01, ..IDLE }), 99);
+        assert_eq!(percent(Usage { cores: 32.0, busy: 30.0, own: 2.0, waited: 0.02, ..IDLE }), 100);
+        assert_eq!(percent(Usage { busy: 0.02, stolen: 0.01, own: 0.01, ..IDLE }), 100);
+    }
+
+    #[test]
+    fn a_starved_store_has_what_the_tester_leaves_and_its_own_threads_make_no_stall() {
+        let (halved, second) = (Usage { busy: 1.0, own: 0.5, waited: 40.0, ..IDLE }, Duration::from_secs(1));
+        assert_eq!(
+            starvation(Usage { store: 0.1, store_waited: 0.9, ..halved }, second / 4),
+            Some((10, second / 4))
+        );
+        assert_eq!(
+            starvation(Usage { store: 0.5, store_waited: 31.5, ..halved }, second),
+            Some((50, second / 32))
+        );
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -12,6 +13,8 @@ use super::memory::{field, read};
 
 /// The kernel reports in this unit on every architecture that we support.
 const TICK: f64 = 0.01;
+/// By how much the processes' ticks may exceed their threads' nanoseconds in one sample.
+const ROUNDING: f64 = 4.0 * TICK;
 
 /// The counters at one moment, in seconds.
 pub(super) struct CpuTime {
@@ -20,8 +23,8 @@ pub(super) struct CpuTime {
     cores: HashMap<usize, [f64; 2]>,
     /// With the threads that have ended, and the children that have been reaped.
     own: f64,
-    /// For how long each live thread has run, and has waited for a processor.
-    threads: HashMap<u32, [f64; 2]>,
+    /// For how long each live thread has run and has waited for a processor, and whether it is the tester's.
+    threads: HashMap<u32, ([f64; 2], bool)>,
     /// Each cgroup with a quota: how many processors that is worth, and for how long they have been withheld.
     quotas: HashMap<PathBuf, [f64; 2]>,
 }
@@ -36,6 +39,9 @@ pub(super) struct Usage {
     pub stolen: f64,
     pub own: f64,
     pub waited: f64,
+    /// The parts of those two that are not the tester's own program's.
+    pub store: f64,
+    pub store_waited: f64,
     /// Of the cgroup that was throttled most, in processors.
     pub quota: f64,
     pub throttled: f64,
@@ -49,9 +55,10 @@ impl CpuTime {
         let cores = stat.lines().filter_map(core_times).filter(|(core, _)| is_allowed(*core)).collect();
         let quotas = quotas(Path::new("/sys/fs/cgroup"), &read(Path::new("/proc/self/cgroup")));
         let mut time = CpuTime { at, cores, own: 0.0, threads: HashMap::new(), quotas };
+        let tester = program(std::process::id());
         let mut processes = vec![std::process::id()];
         while let Some(process) = processes.pop() {
-            processes.extend(time.add_process(process));
+            processes.extend(time.add_process(process, program(process) == tester));
         }
         time
     }
@@ -66,35 +73,54 @@ impl CpuTime {
         let sum = |[a, b]: [f64; 2], [c, d]: [f64; 2]| [a + c, b + d];
         let cores = self.cores.iter().filter_map(|(core, now)| Some(grown(now, before.cores.get(core)?)));
         let (count, [idle, stolen]) = (cores.clone().count() as f64, cores.fold([0.0; 2], sum));
-        let threads =
-            self.threads.iter().map(|(id, now)| grown(now, before.threads.get(id).unwrap_or(&[0.0; 2])));
-        let [ran, waited] = threads.fold([0.0; 2], sum);
+        let of_threads = |only_testers: bool| {
+            let threads = self.threads.iter().filter(|(_, (_, is_testers))| *is_testers || !only_testers);
+            let earlier = |id| before.threads.get(id).map_or([0.0; 2], |(times, _)| *times);
+            threads.map(|(id, (now, _))| grown(now, &earlier(id))).fold([0.0; 2], sum)
+        };
+        let ([ran, waited], [tester, tester_waited]) = (of_threads(false), of_threads(true));
         let own = ran.max(self.own - before.own);
-        // The threads that have ended are taken to have waited as the others did.
-        let waited = if ran > 0.0 { waited * own / ran } else { waited };
+        // The threads that have ended are taken to have waited as the others did. Less time may be only rounding.
+        let waited = if ran > 0.0 && own - ran > ROUNDING { waited * own / ran } else { waited };
         let quotas = self
             .quotas
             .iter()
             .filter_map(|(path, now)| Some((now[0], grown(now, before.quotas.get(path)?)[1])));
         let (quota, throttled) =
             quotas.max_by(|a, b| (a.1 / a.0).total_cmp(&(b.1 / b.0))).unwrap_or_default();
-        Usage { elapsed, cores: count, busy: count * elapsed - idle, stolen, own, waited, quota, throttled }
+        Usage {
+            elapsed,
+            cores: count,
+            busy: count * elapsed - idle,
+            stolen,
+            own,
+            waited,
+            store: own - tester,
+            store_waited: waited - tester_waited,
+            quota,
+            throttled,
+        }
     }
 
     /// Returns its children.
-    fn add_process(&mut self, process: u32) -> Vec<u32> {
+    fn add_process(&mut self, process: u32, is_testers: bool) -> Vec<u32> {
         let (folder, mut children) = (PathBuf::from(format!("/proc/{process}")), Vec::new());
         self.own += process_time(&read(&folder.join("stat"))).unwrap_or_default();
         for thread in fs::read_dir(folder.join("task")).into_iter().flatten().flatten() {
             let id = thread.file_name().to_str().and_then(|name| name.parse().ok());
             let times = numbers(&read(&thread.path().join("schedstat")));
             if let (Some(id), [ran, waited, ..]) = (id, &times[..]) {
-                self.threads.insert(id, [ran / 1e9, waited / 1e9]);
+                self.threads.insert(id, ([ran / 1e9, waited / 1e9], is_testers));
             }
             children.extend(numbers(&read(&thread.path().join("children"))).into_iter().map(|id| id as u32));
         }
         children
     }
+}
+
+/// The file that a process runs.
+fn program(process: u32) -> Option<(u64, u64)> {
+    fs::metadata(format!("/proc/{process}/exe")).ok().map(|file| (file.dev(), file.ino()))
 }
 
 /// Those at the beginning of `text`.

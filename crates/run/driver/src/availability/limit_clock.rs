@@ -7,6 +7,11 @@ use parking_lot::Mutex;
 use results::starvation::{self, News};
 use tokio::time::Instant;
 
+/// A timeout is stretched by the starvation of this much of the latest time.
+const RECENT: Duration = Duration::from_secs(2);
+/// A driver that is told to stop waits for its requests.
+const MAX_STRETCH: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct LimitClock(Mutex<State>);
 
@@ -34,6 +39,15 @@ impl LimitClock {
         now - since >= limit && !heard.as_ref().is_some_and(is_prolonged)
     }
 
+    /// How long a `timeout` lasts at the rate at which limits have run lately.
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        let State { clock, heard } = &*self.0.lock();
+        let Some((_, now)) = *heard else { return timeout };
+        let until = clock.known(Interval { from: now, until: now }).until;
+        let counted = clock.counted(Interval { from: Time(until.0 - RECENT.as_nanos() as i64), until });
+        timeout.mul_f64(RECENT.div_duration_f64(counted)).min(timeout + MAX_STRETCH)
+    }
+
     /// Returns once a `limit` that begins now has run out.
     pub async fn sleep(&self, limit: Duration) {
         let since = Instant::now();
@@ -41,5 +55,26 @@ impl LimitClock {
         while !self.has_run_out(limit, since, Instant::now()) {
             tokio::time::sleep(limit / 16).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use results::starvation::Spell;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limit_and_a_timeout_last_four_times_as_long_at_half_of_the_cpu_time() {
+        let (clock, began, now) = (LimitClock::default(), Instant::now(), Time(0) + SECOND * 10);
+        assert_eq!(clock.stretched(SECOND / 4), SECOND / 4);
+        let during = Interval { from: Time(0), until: now + SECOND * 100 };
+        let spells = vec![Spell { during, share_percent: 50, latest_wakeup: Duration::ZERO }];
+        clock.hear(News { spells, known_until: during.until }, now);
+        assert_eq!([SECOND / 4, SECOND * 30].map(|timeout| clock.stretched(timeout)), [SECOND, SECOND * 32]);
+        clock.sleep(SECOND * 16).await;
+        assert_eq!(began.elapsed(), SECOND * 64);
     }
 }

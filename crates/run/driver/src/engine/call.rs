@@ -28,6 +28,8 @@ use crate::engine::lanes::LaneId;
 
 /// No more of a payload is kept, so that it fits in a frame.
 pub const MAX_KEPT_BYTES: usize = 1 << 20;
+/// One worker in so many gives its probes a timeout that runs slowly in starved time.
+const PATIENT_WORKERS: i64 = 4;
 
 /// What the store answered, promptly or late, or why it did not.
 pub type Outcome = Result<LateReply, Failure>;
@@ -136,6 +138,9 @@ impl Call {
         if is_repeatable_write {
             context.waits.lock().write_begins(lane.node, began, || request.recorded());
         }
+        // A starved store may answer nothing within the plan's timeout. The other workers go on asking meanwhile.
+        let is_patient = worker % PATIENT_WORKERS == 1 && context.pause.since().is_some();
+        let timeout = if is_patient { context.limit_clock.stretched(timeout) } else { timeout };
         let deadline = Deadline { at: began + timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
