@@ -199,6 +199,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>
     let of_clients = (clients::broken_model(facts).into_iter())
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(unexplained_hangs(facts)))
+        .chain(clients::dropped_canary(facts))
         .chain(clients::misplaced_value(facts, analysis));
     let reasons = problems
         .chain(of_clients.map(Reason::suspicion))
@@ -235,7 +236,9 @@ fn missing_final_reads(facts: &Facts, analysis: &Analysis) -> Option<String> {
 
 /// Such a stream's last operations have no end, so their outcomes were not checked.
 fn closed_without_clock(manifest: Option<&Manifest>) -> Option<String> {
-    let sealed = manifest?.streams.iter().find(|sealed| sealed.closure.at.is_none())?;
+    let mut proved =
+        manifest?.streams.iter().filter(|sealed| sealed.closure.proof != record::Proof::Unproved);
+    let sealed = proved.find(|sealed| sealed.closure.at.is_none())?;
     Some(format!("no reference clock answered when the stream of {} was closed", sealed.driver))
 }
 

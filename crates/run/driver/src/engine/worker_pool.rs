@@ -124,6 +124,11 @@ impl WorkerPool {
         self.worker_context.final_reads_timeout(plan)
     }
 
+    /// That of each request of a source.
+    pub fn timeout(&self, is_final: bool) -> Duration {
+        if is_final { self.final_timeout } else { self.worker_context.timeout }
+    }
+
     pub fn limit_clock(&self) -> Arc<LimitClock> {
         self.worker_context.limit_clock.clone()
     }
@@ -134,6 +139,12 @@ impl WorkerPool {
 
     pub async fn settle_late_replies(&mut self) {
         self.worker_context.late_replies.settle().await;
+    }
+
+    /// Returns once that is in the record, since the drain's end would otherwise allow a pass.
+    pub async fn log_not_redelivered(&mut self, detail: String) {
+        self.worker_context.replies.note_not_redelivered(detail);
+        self.worker_context.replies.flush().await;
     }
 
     pub fn unacknowledged(&self) -> Unacknowledged {
@@ -323,7 +334,7 @@ impl WorkerPool {
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             is_repeatable_write: source.can_repeat_write(&started.job),
-            timeout: if source.is_final() { self.final_timeout } else { self.worker_context.timeout },
+            timeout: self.timeout(source.is_final()),
             started,
         }
     }

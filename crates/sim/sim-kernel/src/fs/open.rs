@@ -10,7 +10,7 @@ use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail, only_flags, unsupported};
 use crate::files::{self, FileId, LARGE_FILE};
 
-/// What `F_GETFL` shows. `O_DIRECT` changes nothing, since it promises no durability.
+/// What `F_GETFL` shows.
 const KEPT_FLAGS: i32 =
     O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME | O_DIRECTORY | O_NOFOLLOW | O_PATH;
 const MAX_MAPPED_BYTES: u64 = 2 << 30;
@@ -57,6 +57,8 @@ impl Kernel {
         ensure(flags & O_PATH != 0 || self.link_target(place).is_none(), ELOOP)?;
         ensure(flags & O_PATH != 0 || self.status_of(place).mode & S_IFMT != S_IFSOCK, ENXIO)?;
         ensure(!is_directory || !writes && flags & O_CREAT == 0, EISDIR)?;
+        let reads = flags & O_ACCMODE != O_WRONLY && flags & O_PATH == 0;
+        self.check_permission(place, if reads { R_OK } else { 0 } | if writes { W_OK } else { 0 })?;
         ensure(
             !writes || !matches!(place.content(), Some(Content::HostFile { .. } | Content::Text(_))),
             EROFS,

@@ -79,7 +79,7 @@ impl Kernel {
                 }
                 self.socket_mut(file)?.state =
                     State::Listening { accepted: Default::default(), backlog: wanted };
-                self.note_listener(bound.map(|address| address.port()));
+                self.find_server(self.current.node);
             }
             _ => return fail(EINVAL),
         }
@@ -90,6 +90,8 @@ impl Kernel {
         let listener = self.file_of_call(fd)?;
         ensure(flags & !TYPE_FLAGS == 0, EINVAL)
             .and(ensure(!self.socket_in(listener)?.is_udp(), EOPNOTSUPP))?;
+        // A connection stays in the queue until there is a descriptor for it.
+        self.free_descriptor(0).ok_or(EMFILE)?;
         if self.socket_in(listener)?.is_unix {
             let (fd, peer) = self.accept_unix(listener, flags)?;
             return if address == 0 {
@@ -106,7 +108,8 @@ impl Kernel {
         };
         let (file, end) = (self.files.next_id(), self.end_at(id));
         end.owner = Owner::Socket(file);
-        let (peer, options) = (end.peer, end.options.clone());
+        let (port, peer, options) = (end.local.port(), end.peer, end.options.clone());
+        self.note_accept(port);
         let socket =
             Socket { options, ..Socket::new(State::Connected { end: id, is_reported: true }, false) };
         let fd = self.install_new(Kind::Socket(socket), flags | O_RDWR)?;
