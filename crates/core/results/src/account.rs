@@ -26,8 +26,6 @@ use crate::starvation::Starvation;
 
 /// A starved second is worth at least this much of a second of load, so that a load always ends.
 const MIN_WORTH: f64 = 0.05;
-/// A machine whose threads wake this late has stood still, whatever share of the CPU time it got on average.
-const STANDSTILL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Account {
@@ -37,8 +35,6 @@ pub struct Account {
     suspended: Spans,
     probing: Spans,
     starvation: Starvation,
-    /// Each report of a starved machine, with the least that a second of its time is worth.
-    least_worth: Vec<(Interval, f64)>,
     unsent: Vec<(Interval, Duration)>,
     repeated: Spans,
 }
@@ -70,7 +66,7 @@ impl Account {
     /// The result does not depend on the order of the events, or on how often one is repeated.
     pub fn of(log: &[LoggedEvent]) -> Account {
         let mut suspensions = BTreeMap::<i64, Suspension>::new();
-        let (mut probing, mut least_worth, mut unsent, mut repeated) = (vec![], vec![], vec![], vec![]);
+        let (mut probing, mut unsent, mut repeated) = (vec![], vec![], vec![]);
         for &LoggedEvent { during, ref event, .. } in log {
             let mut suspension = |cause, until: Option<Time>, is_complete: bool| {
                 let new = Suspension { cause, from: during.from, until, is_complete };
@@ -87,16 +83,11 @@ impl Account {
                 RunEvent::Load(LoadEvent::Unsent { lost }) => unsent.push((during, lost.min(length(during)))),
                 RunEvent::Load(LoadEvent::Repeated) => repeated.push(during),
                 RunEvent::Health(HealthEvent::Probing { .. }) => probing.push(during),
-                RunEvent::Health(HealthEvent::Starved { share_percent, latest_wakeup, .. }) => {
-                    least_worth.push((during, worth_of(share_percent, latest_wakeup)))
-                }
                 _ => {}
             }
         }
         unsent.sort_by_key(|&(during, lost)| (during.from.0, during.until.0, lost));
         unsent.dedup();
-        least_worth.sort_by_key(|&(during, worth)| (during.from.0, during.until.0, worth.to_bits()));
-        least_worth.dedup();
         let incidents = Incidents::of(log);
         Account {
             lost: incidents.iter().map(Incident::during).collect(),
@@ -105,7 +96,6 @@ impl Account {
             suspensions: suspensions.into_values().collect(),
             probing: probing.into_iter().collect(),
             starvation: Starvation::of(log),
-            least_worth,
             unsent,
             repeated: repeated.into_iter().collect(),
         }
@@ -166,11 +156,9 @@ impl Account {
     /// A load that is too heavy for its cores, or for a slow store, is not sent on a calm host either. So starvation is
     /// charged no more than its severity could explain.
     pub fn taken_by_starvation(&self, interval: Interval, unsent_share: f64) -> Duration {
-        let reports = self.least_worth.iter().filter(|(during, _)| overlap(*during, interval).is_some());
-        let least_worth = reports.map(|(_, worth)| *worth).fold(1.0, f64::min);
         let counted = self.counted();
-        let starved = self.starvation.anywhere().within(interval).map(|part| counted.length_within(part));
-        let at_most = starved.sum::<Duration>().mul_f64(1.0 - least_worth);
+        let explained = |(part, share)| counted.length_within(part).mul_f64(1.0 - least_worth(share));
+        let at_most = self.starvation.shares_within(interval).map(explained).sum();
         counted.length_within(interval).mul_f64(unsent_share.clamp(0.0, 1.0)).min(at_most)
     }
 
@@ -191,9 +179,8 @@ impl Account {
 }
 
 /// A request waits for a core at each of its hops, so throughput falls much faster than the share of CPU time.
-fn worth_of(share_percent: u8, latest_wakeup: Duration) -> f64 {
-    let share = if latest_wakeup < STANDSTILL { f64::from(share_percent) / 100.0 } else { 0.0 };
-    share.powi(3).clamp(MIN_WORTH, 1.0)
+fn least_worth(share_percent: u8) -> f64 {
+    (f64::from(share_percent) / 100.0).powi(3).clamp(MIN_WORTH, 1.0)
 }
 
 fn outside<const N: usize>(all: [&Spans; N]) -> Spans {

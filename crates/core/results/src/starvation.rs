@@ -105,7 +105,8 @@ impl Starvation {
         Interval { from: self.end_of(self.counted(wait).saturating_sub(limit), wait.from), ..wait }
     }
 
-    fn shares_within(&self, interval: Interval) -> impl Iterator<Item = (Interval, u8)> {
+    /// Each starved part of `interval`, with the least share of any machine, which is 0 in a stall.
+    pub fn shares_within(&self, interval: Interval) -> impl Iterator<Item = (Interval, u8)> {
         let first = self.shares.partition_point(|(part, _)| part.until.0 < interval.from.0);
         self.shares[first..].iter().map_while(move |&(part, share)| Some((overlap(part, interval)?, share)))
     }

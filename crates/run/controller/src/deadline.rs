@@ -26,8 +26,7 @@ pub(crate) struct Deadline {
     unsent: Duration,
     /// How long the episodes took that were repeated for starvation.
     repeated: Duration,
-    /// See [`nemesis::Begin::starved_until`].
-    pub starved_until: Option<Time>,
+    pub is_extension_spent: bool,
 }
 
 /// What the leader keeps from one round of the load to the next.
@@ -43,12 +42,11 @@ impl Deadline {
         let until = if account.open_suspension().is_some() { now } else { Time(i64::MAX) };
         let (load, limit) = (Interval { from: start, until }, plan.tester.max_extension);
         let (lost, repeated) = (account.lost().length_within(load), account.repeated(load));
-        let starved = account.starvation().anywhere().hull();
         Deadline {
             base: start + plan.workload.duration + account.only_suspended(load) + lost.min(limit),
             unsent: account.unsent().min(limit.saturating_sub(lost + repeated)),
             repeated,
-            starved_until: starved.map(|it| it.until).filter(|_| account.extension_needed(load) < limit),
+            is_extension_spent: account.extension_needed(load) >= limit,
         }
     }
 

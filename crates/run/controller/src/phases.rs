@@ -110,7 +110,7 @@ impl Run {
             let end = extensions.end(&deadline, now, is_hopeless);
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
-            let begin = nemesis::Begin { start, end, starved_until: deadline.starved_until };
+            let begin = nemesis::Begin { start, end, is_extension_spent: deadline.is_extension_spent };
             let nemesis = self.roles.poll(RoleKind::Nemesis, &begin, POLL_TIMEOUT).await;
             ensure!(
                 driven.elapsed() < ROLE_FAILOVER_TIMEOUT,

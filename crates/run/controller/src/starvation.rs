@@ -169,7 +169,7 @@ impl Run {
     fn log_spells(&self, place: &Place, spells: &[Spell]) {
         for &Spell { during, share_percent, latest_wakeup } in spells {
             let (machine, nodes) = (place.machine.name.to_string(), place.nodes.iter().copied().collect());
-            self.log.append(
+            self.log_to_account(
                 during,
                 RunEvent::Health(HealthEvent::Starved { machine, nodes, share_percent, latest_wakeup }),
             );

@@ -8,15 +8,12 @@ use std::time::Duration;
 
 use history::{Interval, Time};
 use results::Counts;
-use results::account::Account;
 use results::event_log::{LoadEvent, RunEvent};
 
 use crate::run::Run;
 
 const SAMPLE_LENGTH: Duration = Duration::from_millis(500);
-/// A sample that no report of starvation has covered by this age gets none.
-const MAX_REPORT_LAG: Duration = Duration::from_secs(10);
-/// A driver that has fallen behind by a part of a sample still catches up, so what it sends early counts for the next.
+/// Requests beyond the rate, such as a burst's, pay for at most one part in so many of the next sample.
 const MAX_CARRIED_SHARE: u64 = 2;
 
 #[derive(Default)]
@@ -42,23 +39,17 @@ impl UnsentLoad {
         self.last = Some((now, counts));
         self.samples.push_back((Interval { from, until: now }, unsent as f64 / offered as f64));
     }
-
-    /// The oldest sample for which no more reports are awaited, with the load that starvation took from it.
-    fn take(&mut self, account: &Account, now: Time) -> Option<(Interval, Duration)> {
-        let reported = account.starvation().anywhere().hull().map(|starved| starved.until.0);
-        let (during, unsent) = self.samples.pop_front_if(|(during, _)| {
-            Some(during.until.0) <= reported || now.since(during.until) > MAX_REPORT_LAG
-        })?;
-        Some((during, account.taken_by_starvation(during, unsent)))
-    }
 }
 
 impl Run {
     pub(crate) fn log_unsent_load(&self, unsent: &mut UnsentLoad, now: Time) {
-        let (account, mut counts) = (self.account(), Counts::default());
+        let mut counts = Counts::default();
         self.reports().drivers.values().for_each(|driver| counts += driver.counts);
         unsent.sample(now, counts);
-        while let Some((during, lost)) = unsent.take(&account, now) {
+        let is_known =
+            |(during, _): &mut (Interval, f64)| self.starvation.lock().clock.known(*during) == *during;
+        while let Some((during, share)) = unsent.samples.pop_front_if(is_known) {
+            let lost = self.account().taken_by_starvation(during, share);
             if !lost.is_zero() {
                 self.log_to_account(during, RunEvent::Load(LoadEvent::Unsent { lost }));
             }

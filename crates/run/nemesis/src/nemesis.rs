@@ -84,7 +84,7 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
-        self.executor.starved_attempts.note_starvation(load.starved_until);
+        self.executor.is_extension_spent.store(load.is_extension_spent, Ordering::Relaxed);
         let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
         if extension > *self.extension.borrow() {
             self.extension.send_replace(extension);

@@ -43,8 +43,8 @@ pub struct Begin {
     pub start: Time,
     /// When the load is to end, by the run's [account](results::account). Only a required turn may outlast it.
     pub end: Time,
-    /// When a machine was last known to be starved. `None` too once `tester.max_extension` is spent.
-    pub starved_until: Option<Time>,
+    /// Whether nothing is left of `tester.max_extension`, so that no episode is repeated for starvation.
+    pub is_extension_spent: bool,
 }
 
 /// The drivers' latest requests, which the controller forwards. The reply lists what the drivers should now ask for.

@@ -1,16 +1,12 @@
 //! Repeats an episode that misfired while a machine was starved, without using one of its turn's retries.
 //!
-//! A short fault may be over before a starved store has done anything, and a starved nemesis is late with its steps. The
-//! agents report starvation only afterwards, so an episode that the run can't pass without waits for those reports.
+//! A short fault may be over before a starved store has done anything, and a starved nemesis is late with its steps.
 
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
-use history::{Interval, Time};
-use plan::{Engine, Plan};
+use plan::Plan;
 use results::event_log::{LoadEvent, RunEvent};
 use results::journal::{Episode, Injection};
-use tokio::sync::watch;
-use tokio::time::timeout;
 
 use crate::executor::Executor;
 use crate::schedule::Turn;
@@ -19,25 +15,6 @@ use crate::schedule_state::ScheduleState;
 /// A fault that misfires this often in a row would do so on a calm host too. Without a limit, a run that can never pass
 /// would take all of `tester.max_extension` to say so.
 const MAX_STARVED_ATTEMPTS: u32 = 12;
-/// How long after its end starved time may become known here.
-const REPORT_LAG: Duration = Duration::from_millis(2500);
-
-/// See [`Begin::starved_until`](crate::Begin::starved_until).
-#[derive(Default)]
-pub(crate) struct StarvedAttempts(watch::Sender<Option<Time>>);
-
-impl StarvedAttempts {
-    pub fn note_starvation(&self, until: Option<Time>) {
-        self.0.send_replace(until);
-    }
-
-    /// Whether a machine has been starved `since` then, as far as is known `within` that time.
-    async fn was_starved(&self, since: Time, within: Duration) -> bool {
-        let is_recent = |until: &Option<Time>| until.is_some_and(|until| since.since(until) < REPORT_LAG);
-        is_recent(&self.0.borrow())
-            || !within.is_zero() && timeout(within, self.0.subscribe().wait_for(is_recent)).await.is_ok()
-    }
-}
 
 impl Executor {
     /// Marks an `episode` of that `turn` which is about to end, if it is to be repeated for starvation.
@@ -48,20 +25,17 @@ impl Executor {
         past: &ScheduleState<'_>,
     ) {
         let is_unreached = episode.was_unreached() && must_be_reached(&self.plan, episode, turn);
-        if !(episode.needs_retry() || is_unreached) || past.starved_attempts(episode) >= MAX_STARVED_ATTEMPTS
-        {
+        let may_repeat = past.starved_attempts(episode) < MAX_STARVED_ATTEMPTS
+            && !self.is_extension_spent.load(Ordering::Relaxed);
+        if !(may_repeat && (episode.needs_retry() || is_unreached)) {
             return;
         }
-        let is_own_script = episode.turn < self.plan.faults.scripts.len() && !episode.script.repeat;
-        let is_last_chance = match episode.needs_retry() {
-            true => !past.has_retry_left(episode),
-            false => is_own_script,
-        };
-        let waits = is_last_chance && self.plan.engine != Engine::Simulated;
-        let was_starved = self.starved_attempts.was_starved(episode.began, REPORT_LAG * u32::from(waits));
-        episode.was_starved = self.finishing.run_until_cancelled(was_starved).await == Some(true);
+        let during = self.since(episode.began);
+        let has_heard =
+            self.finishing.run_until_cancelled(self.await_news_of_starvation(episode.began)).await;
+        episode.was_starved =
+            has_heard.is_some() && self.starvation.clock.lock().starvation().touches(during);
         if episode.was_starved {
-            let during = Interval { from: episode.began, until: self.cluster.now().latest };
             self.windows.log_event(during, RunEvent::Load(LoadEvent::Repeated));
         }
     }

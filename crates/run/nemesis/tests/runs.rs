@@ -102,7 +102,7 @@ impl Run {
             {faults}"#
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
-        let load = Begin { start: Time(0), end: Time(0), starved_until: None };
+        let load = Begin { start: Time(0), end: Time(0), is_extension_spent: false };
         let report =
             DriverReport { stretches: vec![FLOWING], outstanding: vec![FLOWING], ..served(END, END) };
         let store = Coordinator::embedded();

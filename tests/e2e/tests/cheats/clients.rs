@@ -201,13 +201,16 @@ fn as_root_a_store_whose_replies_can_not_be_decoded_after_a_restart_is_neither_b
 #[test]
 fn as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid() {
     let case = Case::adapted("", "slow").workload("mix = { read = 50, write = 50 }\ntimeout = '5s'");
+    // A busy host would make the load up, were there any extension.
+    let case = Case { tester: "max_extension = '0s'", ..case };
     case.setup().finish().assert_because(Invalid, &["workload.min_rate"]);
 }
 
 #[test]
 fn as_root_the_load_that_a_saturated_adapter_drops_is_the_testers_shortfall() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 4, rate = 400, min_rate = 0, duration = '9s', timeout = '3s' }
-        tester.drivers = 1";
+        tester.drivers = 1
+        tester.max_extension = '0s'";
     let outcome = one_node("honest", Some("computes"), plan).finish();
     outcome.assert_because(Invalid, &["unsent by its own fault"]);
 }
@@ -285,7 +288,8 @@ fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
 #[test]
 fn as_root_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 8000, min_rate = 0, duration = '12s' }
-        tester.commit_interval = '40ms'";
+        tester.commit_interval = '40ms'
+        tester.max_extension = '0s'";
     one_node("takes-52ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
@@ -293,7 +297,8 @@ fn as_root_waits_for_the_record_are_the_testers_although_the_store_takes_longer(
 #[test]
 fn as_root_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 272, duration = '20s' }
-        tester.commit_interval = '80ms'";
+        tester.commit_interval = '80ms'
+        tester.max_extension = '0s'";
     one_node("takes-12ms", Some("honest"), plan)
         .finish()
         .assert_because(Invalid, &["unsent by its own fault"]);

@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use e2e::{NODES, Outcome, Run, Setup, output, program, require_root};
+use results::journal::Attempt;
 use verdict::Verdict;
 
 /// One fault, late enough for the sabotage to be in place, and long enough to be probed several times.
@@ -24,7 +25,9 @@ const PARTITION: &str = "partition = [{ from = 'n1', to = 'rest' }]";
 fn assert_unconfirmed(outcome: &Outcome, kind: &str, evidence: &str) {
     outcome.assert_because(Verdict::Invalid, &[kind, "not confirmed", evidence]);
     assert!(outcome.result.faults.iter().any(|fault| fault.kind.to_string() == kind && !fault.confirmed));
-    assert_eq!(outcome.result.earlier_attempts().count(), 3);
+    let retries =
+        outcome.result.earlier_attempts().filter(|attempt| !attempt.why.ends_with(Attempt::STARVED));
+    assert_eq!(retries.count(), 3);
 }
 
 #[test]

@@ -152,10 +152,12 @@ fn as_root_a_driver_cut_off_from_all_recorders_until_it_gives_up() {
     assert!(outcome.has_event("driver-0 on local was lost"));
 }
 
-/// Nothing is missing and the store serves at the end, but it was left alone for nearly all of the load.
+/// Nothing is missing and the store serves at the end, but it was left alone for nearly all of the load. A busy host
+/// would make that up, were there any extension.
 #[test]
 fn as_root_all_drivers_cut_off_for_most_of_the_load_earn_no_pass() {
-    let run = Setup::new("workload.duration = '16s'").in_own_network().under_load();
+    let run =
+        Setup::new("workload.duration = '16s'\ntester.max_extension = '0s'").in_own_network().under_load();
     let links = Links::of(&run);
     links.cut(&RECORDERS.map(|name| links.port(&run.process(name))));
     sleep(Duration::from_secs(11));

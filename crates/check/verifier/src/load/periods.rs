@@ -77,10 +77,16 @@ impl Periods {
     }
 
     pub fn may_be_in_the_load(&self, op: &Op) -> bool {
+        (self.load.from.0..=self.load.until.0).contains(&op.start.0) && !self.is_surely_suspended(op)
+    }
+
+    fn is_surely_suspended(&self, op: &Op) -> bool {
         let near = around(op, SLACK);
-        let is_within = |it: &Interval| it.from.0 <= near.from.0 && near.until.0 <= it.until.0;
-        (self.load.from.0..=self.load.until.0).contains(&op.start.0)
-            && !self.account.suspended().touching(near).iter().any(is_within)
+        self.account
+            .suspended()
+            .touching(near)
+            .iter()
+            .any(|it| it.from.0 <= near.from.0 && near.until.0 <= it.until.0)
     }
 
     /// How long the load lasted, without its suspensions.
@@ -115,6 +121,7 @@ impl Periods {
         let near = around(op, if op.skew.0 == 0 { SLACK } else { TICK });
         match self.fault_free.touching(near) {
             [] => Trust::Never,
+            _ if self.is_surely_suspended(op) => Trust::Never,
             [only] if only.from.0 <= near.from.0 && near.until.0 <= only.until.0 => {
                 if self.doubtful.touching(near).is_empty() { Trust::Surely } else { Trust::Maybe }
             }

@@ -17,6 +17,7 @@ use rand::Rng;
 use results::event_log::MemoryLog;
 use results::events::Firing;
 use rpc::{Address, Authority, Credentials, Identity};
+use sandbox::health::{CpuReport, StarvedSample};
 use sandbox::{Action, Condition, Party, Rule};
 use serde::Deserialize;
 use serde_json::{Value, from_value, json, to_value};
@@ -65,6 +66,8 @@ pub struct Host {
     pub defect: Option<Defect>,
     /// The agent's next write ends every lease, as after etcd was restored from a backup.
     pub has_lost_commit: bool,
+    /// The share of its CPU time that the machine gets, if it is starved.
+    pub cpu_percent: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +112,7 @@ impl Host {
             fences,
             defect: None,
             has_lost_commit: false,
+            cpu_percent: None,
         }
     }
 
@@ -322,7 +326,13 @@ impl Fleet {
                 let files = super::copies::list(&self.run_folder(index), folder);
                 to_value(if is_modelled { files } else { Vec::new() })?
             }
-            "Connect" | "Install" | "DateLogs" | "MeasureCpu" | "SaveDisk" | "KeepEvidence" => Value::Null,
+            "Connect" | "Install" | "DateLogs" | "SaveDisk" | "KeepEvidence" => Value::Null,
+            "MeasureCpu" => to_value(self.hosts()[index].cpu_percent.map(|share_percent| {
+                let (began_ago, ended_ago, latest_wakeup) =
+                    (Duration::from_millis(1100), Duration::ZERO, Duration::ZERO);
+                let starved = vec![StarvedSample { began_ago, ended_ago, share_percent, latest_wakeup }];
+                CpuReport { starved, count: 0, measured_ago: ended_ago }
+            }))?,
             "Renew" => {
                 if self.hosts()[index].has_lost_commit {
                     for role in at_once(self.store.values(&Role::ALL)) {
@@ -479,6 +489,8 @@ impl Fleet {
         match (injected, defect) {
             (None, Some(Defect::RefusesHeals)) => bail!("the agent can't do that now"),
             (Some(_), Some(Defect::IgnoresInjections)) => return Ok(false),
+            // A controller resets the connections that a lost driver may have left open, which is no fault.
+            (Some(Effect::Resets), _) if caller.as_str().starts_with("controller") => {}
             (Some(effect), _) if index < NODES => self.oracle.check_injection(index, effect),
             _ => {}
         }

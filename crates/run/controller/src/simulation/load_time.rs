@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordination::RoleKind;
-use history::Interval;
 use results::Phase;
-use results::event_log::{EventLog, HealthEvent, RunEvent};
 use tokio::time::sleep;
 use verdict::Verdict;
 
 use super::failures::{Injector, Scenario};
-use super::{Outcome, few_seeds, passed, simulate_all};
+use super::{Outcome, passed, seeds, simulate_all};
 
 pub const LOAD_SECONDS: u64 = 60;
 const PLANNED_REQUESTS: usize = 100 * LOAD_SECONDS as usize;
@@ -70,15 +68,7 @@ impl Injector {
             }
             Case::Starved { share_percent, .. } => {
                 record.lock().sends_one_in = Some(5);
-                let log = fleet.log.lock().open("agent");
-                while fleet.oracle.phase() == Phase::Loading {
-                    let from = fleet.network.now();
-                    sleep(SECOND).await;
-                    let (machine, nodes, latest_wakeup) = Default::default();
-                    let starved = HealthEvent::Starved { machine, nodes, share_percent, latest_wakeup };
-                    log.append(Interval { from, until: fleet.network.now() }, RunEvent::Health(starved));
-                    log.flush().await.unwrap();
-                }
+                fleet.hosts()[0].cpu_percent = Some(share_percent);
             }
         }
     }
@@ -102,8 +92,10 @@ fn had_its_load(outcome: &Outcome) -> bool {
     passed(outcome) && outcome.load.requests * 100 >= PLANNED_REQUESTS * 95
 }
 
+/// These runs are long, and differ little from seed to seed.
 fn simulate(case: Case, expect: impl Fn(&Outcome) -> bool) {
-    simulate_all(Scenario::LoadTime(case), few_seeds(), expect);
+    let (first, count) = (seeds().start, seeds().count().div_ceil(30) as u64);
+    simulate_all(Scenario::LoadTime(case), first..first + count, expect);
 }
 
 #[test]

@@ -367,6 +367,7 @@ impl Process {
         for name in self.fleet.plan.workload.required_operations() {
             analysis.coverage.fault_free.insert(name.to_owned(), Attempts { total: 1, ok: 1 });
         }
+        analysis.counts.add(history::Counts::READS_OF_DATA, 1);
         // Only the verifier can add a passed key to a tally, but a checker's file can say anything.
         let step = analysis.series.step().as_nanos() as i64;
         let mut file = serde_json::to_value(analysis)?;

@@ -10,6 +10,7 @@ mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use adapters::Shard;
@@ -38,7 +39,6 @@ use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::retries::retry_for;
-use crate::starved_attempts::StarvedAttempts;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::evidence::EvidenceKeeper;
 use crate::supervise::failed_checks::FailedChecks;
@@ -86,7 +86,8 @@ pub(crate) struct Executor {
     pub suspension: Suspension,
     pub bursts: Bursts,
     pub idleness: Idleness,
-    pub starved_attempts: StarvedAttempts,
+    /// As in [`Begin`](crate::Begin).
+    pub is_extension_spent: AtomicBool,
     pub finishing: CancellationToken,
 }
 
@@ -145,7 +146,7 @@ impl Executor {
             evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
             idleness: Idleness::default(),
-            starved_attempts: StarvedAttempts::default(),
+            is_extension_spent: AtomicBool::new(false),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,

@@ -3,6 +3,7 @@
 use coordination::{FreezableRole, RoleKind};
 use results::event_log::IncidentKind;
 use results::incidents::Incidents;
+use results::starvation::{News, Spell};
 
 use super::*;
 
@@ -144,17 +145,24 @@ async fn a_crash_during_a_pause_or_a_repeated_heal_is_still_a_failure() {
     }
 }
 
+fn starved(until: Time) -> News {
+    let spell =
+        Spell { during: Interval { from: Time(0), until }, share_percent: 50, latest_wakeup: Duration::ZERO };
+    News { spells: vec![spell], known_until: END }
+}
+
 /// Starts a nemesis on a host that is never calm.
-async fn starved_nemesis(run: &mut Run) -> RunningNemesis {
-    run.load.starved_until = Some(END);
-    run.start_nemesis().await
+async fn starved_nemesis(run: &Run) -> RunningNemesis {
+    let nemesis = run.new_nemesis().await;
+    nemesis.hear_of_starvation(starved(END));
+    run.start(nemesis)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
-    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
     run.model.facts().ignores = Some(Action::Pause);
-    let nemesis = starved_nemesis(&mut run).await;
+    let nemesis = starved_nemesis(&run).await;
     run.until_journalled(|journal| journal.retries().count() >= 6).await;
     run.model.facts().ignores = None;
     run.assert_valid(&run.run_to_end(nemesis).await);
@@ -162,29 +170,32 @@ async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_never_works_is_given_up_on_a_host_that_is_never_calm() {
-    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
-    run.model.facts().ignores = Some(Action::Pause);
-    let nemesis = starved_nemesis(&mut run).await;
-    let journal = run.run_to_end(nemesis).await;
-    run.assert_invalid(&journal, "pause of n1 was not confirmed");
-    let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
-    assert_eq!((starved, journal.episodes.len()), (12, 16));
+    for (is_extension_spent, starved_attempts) in [(false, 12), (true, 0)] {
+        let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+        run.model.facts().ignores = Some(Action::Pause);
+        run.load.is_extension_spent = is_extension_spent;
+        let journal = run.run_to_end(starved_nemesis(&run).await).await;
+        run.assert_invalid(&journal, "pause of n1 was not confirmed");
+        let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
+        assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 4));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_was_not_reached_is_repeated_although_the_starvation_is_reported_only_afterwards() {
     let slow = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
     for is_starved in [true, false] {
-        let mut run = Run::new(&script("", slow)).await;
+        let run = Run::new(&script("", slow)).await;
         run.model.facts().diskless = [NodeId(0)].into();
-        let mut nemesis = run.start_nemesis().await;
-        run.until_journalled(|journal| journal.episodes.iter().any(|it| it.faults[0].healed.is_some())).await;
-        sleep(Duration::from_secs(1)).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.nemesis.hear_of_starvation(News { spells: Vec::new(), known_until: Time(0) });
+        sleep(Duration::from_secs(5)).await;
         run.model.facts().diskless.clear();
-        run.load.starved_until = is_starved.then(|| run.model.now().latest);
-        nemesis.load = run.load;
-        run.drivers.follow(&nemesis.nemesis, run.load, &run.plan);
+        let mut news = starved(run.model.now().latest);
+        news.spells.retain(|_| is_starved);
+        nemesis.nemesis.hear_of_starvation(news);
         let journal = run.run_to_end(nemesis).await;
+        assert_eq!(journal.episodes.len(), 1 + usize::from(is_starved));
         if is_starved { run.assert_valid(&journal) } else { run.assert_invalid(&journal, "never reached") }
     }
 }
