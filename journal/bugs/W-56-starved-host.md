@@ -4,6 +4,8 @@ Status: fixed.
 
 A review of the design found it. Starvation is measured, and as root so are a directory's full disk and failed syncs, however brief. [Some failures can't be seen](../exits-and-hosts.md#what-no-tester-can-decide).
 
+[Starved time](../starved-time.md) has since replaced the measure of CPU time that follows.
+
 Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
 A sleep counts for 25 ms at most, so one freeze is no shortage.
 

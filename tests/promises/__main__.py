@@ -55,7 +55,7 @@ def trial(name, seed, keep=None):
 def is_starved(score: dict) -> bool:
     """Whether all that failed is that the run was invalid, on a host that was short of CPU time. That proves nothing."""
     whys = [why for count, why in score["failures"].values() if count == 1]
-    is_only_invalid = all(why.startswith("invalid, not") and "was short of CPU time" in why for why in whys)
+    is_only_invalid = all(why.startswith("invalid, not") and "starved of CPU time" in why for why in whys)
     return is_only_invalid and 0 < len(whys) == len(score["failures"])
 
 

@@ -152,6 +152,11 @@ impl Hosts {
                 why: format!("machine {machine} {}", found.problem),
             }
         };
+        problems.into_iter().map(of_problem).chain(self.unchecked(plan)).collect()
+    }
+
+    /// The time after the last report of each machine with nodes.
+    pub(crate) fn unchecked(&self, plan: &Plan) -> Vec<Excuse> {
         let unchecked = |nodes: Nodes, checked: Option<Time>, why| Excuse {
             during: Interval {
                 from: Time(checked.map_or(i64::MIN, |checked| checked.0.saturating_add(1))),
@@ -169,7 +174,7 @@ impl Hosts {
         let unplaced = plan.store.provisioned().filter(|node| !placed.contains(node)).map(|node| {
             unchecked(Nodes::from([node]), None, format!("the machine of {node} never reported its health"))
         });
-        problems.into_iter().map(of_problem).chain(silent).chain(unplaced).collect()
+        silent.chain(unplaced).collect()
     }
 }
 

@@ -81,8 +81,8 @@ async fn show_progress(
         if let Some(metrics) = &options.metrics {
             metrics.show(&plan.name, &status);
         }
-        // A violation is committed at once, but a status counts it only when it is saved.
-        if awaits_violation && (status.violated_keys > 0 || status.phase == Phase::Done) {
+        // A violation is committed at once, but a status counts it only when it is saved, and has no excuse.
+        if awaits_violation && status.violated_keys > 0 {
             awaits_violation = !show_first_violation(store, &view.notices()).await?;
         }
         if status.phase == Phase::Done {

@@ -16,7 +16,7 @@ use crate::spans::{Spans, earlier, length, overlap};
 /// A machine whose processes get at least this much of the CPU time that they want is calm.
 pub const CALM_PERCENT: u8 = 85;
 /// A wake-up that is this late may have cost the store an election, or a client its request.
-const STALL: Duration = Duration::from_millis(100);
+pub const STALL: Duration = Duration::from_millis(100);
 /// A spell's share is divided by this. It is an average over the run's threads, and the store's own may have got less.
 const SAFETY_FACTOR: u128 = 2;
 /// Below this share, timers and requests may fail that have ample slack on a calm machine.
@@ -30,22 +30,35 @@ pub struct Spell {
     pub during: Interval,
     pub share_percent: u8,
     pub latest_wakeup: Duration,
+    pub store_delay: Duration,
 }
 
 /// When a run's machines were starved.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Starvation {
     anywhere: Spans,
-    /// The least share of any machine at each starved time, which is 0 in a stall. Sorted, and no two overlap.
-    shares: Vec<(Interval, u8)>,
+    /// The least share of any machine at each starved time, which is 0 in a stall.
+    shares: Shares,
+    /// The same for the share of the time in which the store was not kept waiting.
+    undelayed: Shares,
 }
+
+/// Percentages. Their intervals are sorted, and no two overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Shares(Vec<(Interval, u8)>);
 
 impl Spell {
     pub fn of(logged: &LoggedEvent) -> Option<Spell> {
-        let RunEvent::Health(HealthEvent::Starved { share_percent, latest_wakeup, .. }) = logged.event else {
+        let RunEvent::Health(HealthEvent::Starved { share_percent, latest_wakeup, store_delay, .. }) =
+            logged.event
+        else {
             return None;
         };
-        Some(Spell { during: logged.during, share_percent, latest_wakeup })
+        Some(Spell { during: logged.during, share_percent, latest_wakeup, store_delay })
+    }
+
+    fn undelayed_percent(self) -> u8 {
+        100 - (100.0 * self.store_delay.div_duration_f64(length(self.during))).min(100.0) as u8
     }
 
     fn usable_percent(self) -> u8 {
@@ -83,6 +96,13 @@ impl Starvation {
         length(interval).saturating_sub(self.shares_within(interval).map(lost).sum())
     }
 
+    /// How much of `interval` is left without the time that the store was measured to wait for a processor. A store that
+    /// only sleeps has lost none.
+    pub fn undelayed(&self, interval: Interval) -> Duration {
+        let delay = |(part, share)| length(part) * u32::from(100 - share) / 100;
+        length(interval).saturating_sub(self.undelayed.within(interval).map(delay).sum())
+    }
+
     /// The first time by which a `limit` that began `from` then has run out.
     pub fn end_of(&self, limit: Duration, mut from: Time) -> Time {
         let mut left = limit;
@@ -107,20 +127,26 @@ impl Starvation {
 
     /// Each starved part of `interval`, with the least share of any machine, which is 0 in a stall.
     pub fn shares_within(&self, interval: Interval) -> impl Iterator<Item = (Interval, u8)> {
-        let first = self.shares.partition_point(|(part, _)| part.until.0 < interval.from.0);
-        self.shares[first..].iter().map_while(move |&(part, share)| Some((overlap(part, interval)?, share)))
+        self.shares.within(interval)
+    }
+}
+
+impl Shares {
+    fn within(&self, interval: Interval) -> impl Iterator<Item = (Interval, u8)> {
+        let first = self.0.partition_point(|(part, _)| part.until.0 < interval.from.0);
+        self.0[first..].iter().map_while(move |&(part, share)| Some((overlap(part, interval)?, share)))
     }
 
     fn lower(&mut self, during: Interval, share: u8) {
-        let first = self.shares.partition_point(|(part, _)| part.until.0 < during.from.0);
-        let end = first + self.shares[first..].partition_point(|(part, _)| part.from.0 <= during.until.0);
+        let first = self.0.partition_point(|(part, _)| part.until.0 < during.from.0);
+        let end = first + self.0[first..].partition_point(|(part, _)| part.from.0 <= during.until.0);
         let (mut parts, mut at) = (Vec::<(Interval, u8)>::new(), during.from.0);
         let mut add = |from: i64, until: i64, share: u8| match parts.last_mut() {
             _ if from >= until => {}
             Some((last, same)) if *same == share && last.until.0 == from => last.until = Time(until),
             _ => parts.push((Interval { from: Time(from), until: Time(until) }, share)),
         };
-        for &(Interval { from, until }, old) in &self.shares[first..end] {
+        for &(Interval { from, until }, old) in &self.0[first..end] {
             add(from.0, during.from.0, old);
             add(at, from.0, share);
             at = until.0.min(during.until.0);
@@ -128,7 +154,7 @@ impl Starvation {
             add(at, until.0, old);
         }
         add(at, during.until.0, share);
-        self.shares.splice(first..end, parts);
+        self.0.splice(first..end, parts);
     }
 }
 
@@ -141,7 +167,10 @@ impl Extend<Spell> for Starvation {
         }
         // Each then changes only the last few shares.
         spells.sort_by_key(|spell| spell.during.from.0);
-        spells.iter().for_each(|spell| self.lower(spell.during, spell.usable_percent()));
+        for spell in &spells {
+            self.shares.lower(spell.during, spell.usable_percent());
+            self.undelayed.lower(spell.during, spell.undelayed_percent());
+        }
         let known = Vec::from(std::mem::take(&mut self.anywhere));
         self.anywhere = known.into_iter().chain(spells.iter().map(|spell| spell.during)).collect();
     }
@@ -212,7 +241,12 @@ mod tests {
     }
 
     fn spell(from: u32, until: u32, share_percent: u8, wakeup: u32) -> Spell {
-        Spell { during: span(from, until), share_percent, latest_wakeup: MS * wakeup }
+        Spell {
+            during: span(from, until),
+            share_percent,
+            latest_wakeup: MS * wakeup,
+            store_delay: MS * (until - from) / 4,
+        }
     }
 
     fn starvation(spells: &[Spell]) -> Starvation {
@@ -227,6 +261,7 @@ mod tests {
             starvation(&[spell(1000, 5000, 80, 5), spell(2000, 3000, 40, 5), spell(4000, 4500, 80, 100)]);
         assert_eq!(starved.counted(span(0, 6000)), MS * (1000 + 400 + 200 + 400 + 200 + 1000));
         assert_eq!(starved.end_of(MS * 1500, Time(0)), Time(0) + MS * 2500);
+        assert_eq!(starved.undelayed(span(0, 6000)), MS * 5000);
         assert_eq!(starved.last(MS * 1400, span(0, 6000)), span(3500, 6000));
     }
 

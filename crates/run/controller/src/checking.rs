@@ -134,7 +134,7 @@ impl Run {
             self.gather_failed_nodes(result.failures_to_attach()).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
         }
-        let is_last = !self.goes_on_after(&result);
+        let (is_last, violated) = (!self.goes_on_after(&result), result.run_verdict.keys().violated);
         match is_last {
             true => result = self.whole_result(result, &facts).await,
             false => facts.earlier.clear(),
@@ -146,6 +146,7 @@ impl Run {
             blocking(|| self.unfinished().save_result(&result, &analysis))?;
             self.reports().headline = Some(result.run_verdict.headline().to_owned());
         }
+        self.reports().upheld_violations = Some(violated);
         self.update_state(|state| state.phase = Phase::Saving).await?;
 
         if let Some((manifest, checkers)) = manifest.as_ref().zip(checkers) {

@@ -123,6 +123,9 @@ impl Run {
             if !unexcused.is_empty() {
                 self.update_state(|state| state.unexcused.extend(unexcused)).await?;
             }
+            if self.phase() < Phase::Checking {
+                self.reports().upheld_violations = self.state().unexcused.is_empty().then_some(0);
+            }
         }
         Ok(Some(after))
     }

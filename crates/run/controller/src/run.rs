@@ -362,6 +362,8 @@ pub(crate) struct Reports {
     pub announced: FailureCounts,
     pub has_unsaved_failures: bool,
     pub headline: Option<String>,
+    /// How many violated keys are the store's doing, if that is known to differ from the checkers' count or is final.
+    pub upheld_violations: Option<u64>,
     pub waiting: Option<String>,
     /// When the last health check that each machine answered was sent.
     pub health_checked: BTreeMap<MachineName, Time>,

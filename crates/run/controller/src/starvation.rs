@@ -62,7 +62,8 @@ impl Spells {
         let mut ended = Vec::new();
         for sample in samples {
             ended.extend(self.open.take_if(|open| sample.during.until.since(open.during.from) > longest));
-            let open = self.open.get_or_insert(sample);
+            let open = self.open.get_or_insert(Spell { store_delay: Duration::ZERO, ..sample });
+            open.store_delay += sample.store_delay;
             open.during.until = later(open.during.until, sample.during.until);
             open.share_percent = open.share_percent.min(sample.share_percent);
             open.latest_wakeup = open.latest_wakeup.max(sample.latest_wakeup);
@@ -141,14 +142,16 @@ impl Run {
         if self.phase() >= Phase::Checking {
             return Ok(());
         }
-        // A sample's end is when the agent read the request, so the time that it was sent dates it best.
+        // The agent read the request at some time between these two.
         let (sent, received) = (asked.middle(), answered.middle());
         let before = |time: Time, age: Duration| Time(time.0.saturating_sub_unsigned(age.as_nanos() as u64));
-        let place_sample = |StarvedSample { began_ago, ended_ago, share_percent, latest_wakeup }| Spell {
-            during: Interval { from: before(sent, began_ago), until: before(received, ended_ago) },
-            share_percent,
-            latest_wakeup,
-        };
+        let place_sample =
+            |StarvedSample { began_ago, ended_ago, share_percent, latest_wakeup, store_delay }| Spell {
+                store_delay,
+                during: Interval { from: before(sent, began_ago), until: before(received, ended_ago) },
+                share_percent,
+                latest_wakeup,
+            };
         let samples = starved.into_iter().map(place_sample).filter(|it| it.during.until.0 > logged_until.0);
         let (measured, longest) = (before(sent, measured_ago), self.longest_spell());
         let (ended, known_until) = {
@@ -167,11 +170,17 @@ impl Run {
     }
 
     fn log_spells(&self, place: &Place, spells: &[Spell]) {
-        for &Spell { during, share_percent, latest_wakeup } in spells {
+        for &Spell { during, share_percent, latest_wakeup, store_delay } in spells {
             let (machine, nodes) = (place.machine.name.to_string(), place.nodes.iter().copied().collect());
             self.log_to_account(
                 during,
-                RunEvent::Health(HealthEvent::Starved { machine, nodes, share_percent, latest_wakeup }),
+                RunEvent::Health(HealthEvent::Starved {
+                    machine,
+                    nodes,
+                    share_percent,
+                    latest_wakeup,
+                    store_delay,
+                }),
             );
         }
         self.starvation.lock().recent.extend(spells);
@@ -213,7 +222,7 @@ mod tests {
 
     fn sample(second: u32, share_percent: u8) -> Spell {
         let during = Interval { from: Time(0) + SECOND * second, until: Time(0) + SECOND * (second + 1) };
-        Spell { during, share_percent, latest_wakeup: Duration::ZERO }
+        Spell { during, share_percent, latest_wakeup: Duration::ZERO, store_delay: Duration::ZERO }
     }
 
     /// The spells of a machine that is polled once a second, and is starved in the seconds for which `share` gives one.

@@ -106,6 +106,8 @@ impl Run {
         let is_skewed = reports.drivers.values().any(|driver| driver.is_skew_over_limit);
         let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
         let FailureCounts { violated_keys, store_failures, .. } = reports.failures_to_show(state.phase);
+        let is_excused = violated_keys > 0 && reports.upheld_violations == Some(0);
+        let violated_keys = reports.upheld_violations.unwrap_or(violated_keys);
         let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
         let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
         let mut status = Status {
@@ -121,7 +123,8 @@ impl Run {
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys,
             store_failures,
-            has_suspicion: reports.failures_seen().has_lost_reply
+            has_suspicion: is_excused
+                || reports.failures_seen().has_lost_reply
                 || state.problems.iter().any(|problem| *problem != Problem::Cancelled),
             cannot_pass: gap
                 .or(store_failure)
@@ -129,6 +132,7 @@ impl Run {
                 .or(reports.lost_reply.clone().map(|(why, _)| why))
                 .or(state.problems.first().map(Problem::to_string))
                 .or(reports.unexplained_hang.clone())
+                .or(is_excused.then(|| "a history is illegal, but the store may not be to blame".to_owned()))
                 .or(skew)
                 .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))
                 .map(shorten),

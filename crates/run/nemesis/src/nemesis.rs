@@ -375,7 +375,7 @@ impl Nemesis {
                 .unless_outage(self.hold_recovery_window(until, past))
                 .await
                 .is_some()
-                && !self.repeats_batch_within_incident(past).await?
+                && !self.repeats_last_batch(past).await?
             {
                 return Ok(());
             }
@@ -398,7 +398,7 @@ impl Nemesis {
             let earliest = self.instant(start) + turn.script.start.unwrap_or_default() + past.idle;
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
-                Some(true) if self.repeats_batch_within_incident(past).await? => {}
+                Some(true) if self.repeats_last_batch(past).await? => {}
                 Some(true) if let Some(why) = past.spent_upgrade() => {
                     return self.executor.ask_for_fresh_cluster(why).await;
                 }
@@ -512,9 +512,17 @@ impl Nemesis {
         let is_interrupted = self.executor.is_last_batch_interrupted();
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
         if is_interrupted && !past.stuck && !self.executor.finishing.is_cancelled() {
-            self.repeat_last_batch(past).await?;
+            self.repeat_last_batch(past, false).await?;
         }
         Ok(())
+    }
+
+    /// Call it once the store has served after that batch.
+    async fn repeats_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<bool> {
+        if self.executor.was_late_for_starvation().await && past.episodes() > 0 {
+            return self.repeat_last_batch(past, true).await.map(|()| true);
+        }
+        self.repeats_batch_within_incident(past).await
     }
 
     /// A stall of the drivers is reported only once it has ended, which may be after the batch that it covered.
@@ -527,12 +535,12 @@ impl Nemesis {
         {
             return Ok(false);
         }
-        self.repeat_last_batch(past).await.map(|()| true)
+        self.repeat_last_batch(past, false).await.map(|()| true)
     }
 
-    async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+    async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>, was_starved: bool) -> Result<()> {
         // The scheduler has counted that batch, so it starts again from the journal.
-        let journal = self.executor.void_last_batch().await?;
+        let journal = self.executor.void_last_batch(was_starved).await?;
         past.forget_episodes();
         Box::pin(self.take_over(&journal, past)).await
     }

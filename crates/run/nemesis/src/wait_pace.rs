@@ -132,7 +132,12 @@ mod tests {
         let stopped = |from: u64, share_percent, lag| {
             let news = |now: u64| {
                 let during = Interval { from: at(from), until: at(now.saturating_sub(lag)) };
-                let spells = vec![Spell { during, share_percent, latest_wakeup: Duration::ZERO }];
+                let spells = vec![Spell {
+                    during,
+                    share_percent,
+                    latest_wakeup: Duration::ZERO,
+                    store_delay: Duration::ZERO,
+                }];
                 Some(News { spells, known_until: during.until })
             };
             paced(0..0, 4500, news)[1]

@@ -155,7 +155,7 @@ impl Run {
 
     async fn journal(&self) -> Judged {
         let (mut journal, timeline) = (nemesis::read_journal(&self.store).await.unwrap(), self.timeline());
-        let verdict::Availability { mut missed, mut inconclusive } = self.availability(&journal).await;
+        let verdict::Availability { mut missed, mut inconclusive, .. } = self.availability(&journal).await;
         missed.retain(|failure| {
             let nodes = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
             // No controller polls the hosts here, which would excuse every node on them.

@@ -130,5 +130,7 @@ fn assert_blames_the_host(outcome: &Outcome, cause: &str) {
     outcome.assert_no_violation();
     assert_eq!(outcome.result.store_failures, []);
     let reasons = outcome.result.run_verdict.reasons();
-    assert!(reasons[0].why.starts_with(cause), "{reasons:#?}");
+    // A host's problem comes after the reason that it explains.
+    let of_host = reasons.iter().skip(1).find(|reason| reason.why.starts_with("machine "));
+    assert!(of_host.is_some_and(|reason| reason.why.starts_with(cause)), "{reasons:#?}");
 }

@@ -1,11 +1,12 @@
 //! Whether one silence met its limit, missed it, or shows neither.
 //!
 //! A limit is met by the wall clock, and missed only by the slowest clock that the store may have had: that of a node whose time
-//! is slewed, or of a [starved](results::starvation) machine.
+//! is slewed, or of a [starved](results::starvation) machine. A success between the two is accepted only if the store had to
+//! wait for a processor for as long as it was late, and the episode or the final read was tried again.
 
 use std::time::Duration;
 
-use history::{Class, Interval};
+use history::{Class, Interval, Time};
 use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent, Subject};
 use results::journal::Nodes;
@@ -67,6 +68,8 @@ pub(super) struct Limit<'a> {
     incidents: Spans,
     slews: Slews,
     starvation: Starvation,
+    /// From each batch that is void until the next.
+    repeated: Spans,
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
@@ -101,6 +104,7 @@ impl<'a> Limit<'a> {
             incidents: facts.incident_spans(),
             slews: Slews::of(facts),
             starvation: facts.starvation(),
+            repeated: repeated_batches(facts),
             watched: Spans::from_iter(watched),
             probing,
             served,
@@ -124,6 +128,7 @@ impl<'a> Limit<'a> {
             _ if matches!(silence.what.class(), Some(Class::Feature(it)) if it.may_be_answered_in_vain()) => {
                 Answer::Inconclusive(Doubt::EmptyAnswers)
             }
+            _ if self.was_tried_again(silence, window) => Answer::Met,
             _ if self.is_explained_by_starvation(silence) => Answer::Inconclusive(Doubt::Starved),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
             _ => self.proof(silence, window, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
@@ -146,12 +151,21 @@ impl<'a> Limit<'a> {
         if counted == length(wait) { slewed } else { counted.mul_f64(slewed.div_duration_f64(length(wait))) }
     }
 
-    fn is_overdue(&self, silence: &Silence) -> bool {
+    pub fn is_overdue(&self, silence: &Silence) -> bool {
         self.is_overdue_by(silence, |wait| self.by_slewed_clock(wait), length)
     }
 
     fn is_explained_by_starvation(&self, silence: &Silence) -> bool {
         !self.is_overdue_by(silence, |wait| self.by_slowest_clock(wait), |idle| self.starvation.counted(idle))
+    }
+
+    fn was_tried_again(&self, silence: &Silence, window: &Window) -> bool {
+        let is_final = matches!(&silence.what, What::Key(subject) if subject.is_final);
+        let undelayed = |wait| self.starvation.undelayed(wait);
+        silence.is_served
+            && (is_final || self.repeated.contains(window.during.from))
+            && self.is_explained_by_starvation(silence)
+            && !self.is_overdue_by(silence, undelayed, undelayed)
     }
 
     /// How much of a limit ran out in the parts of `wait` that lie in the `spans`.
@@ -311,6 +325,13 @@ impl<'a> Limit<'a> {
             What::Readiness { .. } | What::Service(_) => false,
         }
     }
+}
+
+fn repeated_batches(facts: &Facts) -> Spans {
+    let ends = facts.journal.batches().skip(1).map(|next| Time(next.began().0 - 1)).chain([Time(i64::MAX)]);
+    let void =
+        facts.journal.batches().zip(ends).filter(|(batch, _)| batch.last_to_end().voided_at().is_some());
+    void.map(|(batch, until)| Interval { from: batch.began(), until }).collect()
 }
 
 fn nonempty(parts: impl Iterator<Item = Interval>, otherwise: Doubt) -> Result<Vec<Interval>, Doubt> {

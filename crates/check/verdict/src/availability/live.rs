@@ -8,6 +8,7 @@ use results::StoreFailure;
 use results::event_log::{HealthEvent, RunEvent};
 
 use super::{Spans, availability, waits};
+use crate::rules::doubt_of_miss;
 use crate::{Facts, ServiceAnswers};
 
 /// So many of the first waits are asked about, and so many of the watched ones.
@@ -33,12 +34,18 @@ impl LiveQuestions {
         Some(LiveQuestions { waits: indices.iter().map(|&index| all[index]).collect(), as_of, indices })
     }
 
-    /// The limits that the store has missed, of which the verdict may yet withdraw some.
+    /// The limits that the store has missed, and that nothing so far excuses.
     pub fn missed(&self, facts: &Facts, answers: ServiceAnswers) -> Vec<StoreFailure> {
         let mut waits = vec![Default::default(); self.indices.last().map_or(0, |last| last + 1)];
         for (&index, answer) in self.indices.iter().zip(answers.waits) {
             waits[index] = answer;
         }
-        availability(facts, &ServiceAnswers { waits, ..answers }).missed
+        let mut missed = availability(facts, &ServiceAnswers { waits, ..answers }).missed;
+        // The facts lack the machines' latest reports, and each is asked again before a miss is announced.
+        let timeline = facts.timeline();
+        let unchecked = timeline.hosts().unchecked(&facts.plan);
+        let excuses = Vec::from_iter(timeline.excuses().into_iter().filter(|it| !unchecked.contains(it)));
+        missed.retain(|miss| doubt_of_miss(facts, &excuses, miss).is_none());
+        missed
     }
 }

@@ -56,6 +56,8 @@ pub struct Availability {
     pub missed: Vec<StoreFailure>,
     /// Each makes the run invalid.
     pub inconclusive: Vec<Reason>,
+    /// A note for each window with a late success that starvation explains.
+    pub tried_again: Vec<String>,
 }
 
 impl Availability {
@@ -106,6 +108,7 @@ fn stored_conclusions(facts: &Facts) -> Option<Availability> {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
             missed: missed.clone(),
             inconclusive: inconclusive.iter().map(Reason::suspicion).collect(),
+            tried_again: Vec::new(),
         }),
         _ => None,
     })
@@ -192,6 +195,8 @@ impl Judge<'_> {
         if judged.iter().any(|(answer, _)| matches!(answer, Answer::Missed(_))) {
             self.missed_in.push(window.during.from);
         }
+        let late = judged.iter().find(|(answer, it)| *answer == Answer::Met && self.limit.is_overdue(it));
+        self.found.tried_again.extend(late.map(|(_, silence)| wording::tried_again(self.facts, silence)));
         let has_finding = self.report_gravest(&judged);
         self.has_findings |= has_finding;
         if has_finding || has_served && window.owes == Owes::Everything {

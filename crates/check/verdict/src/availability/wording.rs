@@ -3,10 +3,11 @@
 use history::{Class, Interval, Time};
 use results::event_log::Subject;
 use results::journal::{Nodes, names};
+use results::spans::length;
 use results::{StoreFailure, StoreFailureKind};
 
 use super::limit::Doubt;
-use super::silence::What;
+use super::silence::{Silence, What};
 use crate::Facts;
 
 /// `nodes` is empty unless the evidence singles some out.
@@ -44,14 +45,7 @@ pub(super) fn failure(facts: &Facts, what: &What, nodes: &Nodes, during: Interva
 /// For a wait that began at `since`.
 pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doubt: Doubt) -> String {
     let (limit, timeout) = (facts.plan.store.ready.heal, facts.plan.workload.timeout);
-    let context = match what {
-        What::Key(Subject { is_final: true, .. }) => "after the load".to_owned(),
-        _ => context(facts, since),
-    };
-    let lack = match what {
-        What::Readiness { .. } => "the store was not ready".to_owned(),
-        _ => what.on(nodes, &facts.plan).to_string(),
-    };
+    let (lack, context) = lack_and_context(facts, what, nodes, since);
     let late = format!("{lack} within {limit:?} (store.ready.heal) {context}");
     match doubt {
         Doubt::NotAwaited => {
@@ -112,6 +106,26 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
              store.ready.heal or workload.workers, or lower workload.timeout from {timeout:?}"
         ),
     }
+}
+
+pub(super) fn tried_again(facts: &Facts, Silence { what, during, .. }: &Silence) -> String {
+    let (lack, context) = lack_and_context(facts, what, &what.node().into_iter().collect(), during.from);
+    format!(
+        "Tried again, since a machine was starved of CPU time: {lack} for {:.1?} {context}.",
+        length(*during)
+    )
+}
+
+fn lack_and_context(facts: &Facts, what: &What, nodes: &Nodes, since: Time) -> (String, String) {
+    let context = match what {
+        What::Key(Subject { is_final: true, .. }) => "after the load".to_owned(),
+        _ => context(facts, since),
+    };
+    let lack = match what {
+        What::Readiness { .. } => "the store was not ready".to_owned(),
+        _ => what.on(nodes, &facts.plan).to_string(),
+    };
+    (lack, context)
 }
 
 pub(super) fn given_up(facts: &Facts, write: &Subject) -> String {

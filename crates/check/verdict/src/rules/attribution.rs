@@ -48,8 +48,7 @@ impl Attribution {
             (crash.as_failure(), excuse.map(|it| it.why.clone()).or(own))
         });
         let missed = missed.into_iter().map(|failure| {
-            let doubt =
-                excuse_for_silence(facts, &excuses, &failure).or_else(|| clients::doubt(facts, &failure));
+            let doubt = doubt_of_miss(facts, &excuses, &failure);
             (failure, doubt)
         });
         let mut failures: Vec<_> = crashes.chain(missed).collect();
@@ -154,6 +153,11 @@ pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
         first_loss.is_none_or(|loss| seen.is_some_and(|seen| seen.0 < loss))
     };
     facts.confirmed.iter().filter(is_unexcused).map(|violation| violation.kind).collect()
+}
+
+/// Why a missed limit is not attributed to the store, if it is not.
+pub(crate) fn doubt_of_miss(facts: &Facts, excuses: &[Excuse], miss: &StoreFailure) -> Option<String> {
+    excuse_for_silence(facts, excuses, miss).or_else(|| clients::doubt(facts, miss))
 }
 
 /// One whole limit with no excuse is enough for blame, so only the last of a longer wait matters.

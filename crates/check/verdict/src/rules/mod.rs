@@ -20,6 +20,7 @@ use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 use results::{Problem, StoreFailure};
 
+pub(crate) use self::attribution::doubt_of_miss;
 pub use self::attribution::unexcused_anomalies;
 pub use self::clients::{rules_out_pass, unrecorded_values};
 pub use self::hangs::unexplained_hangs;
@@ -67,7 +68,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let mut tally = analysis.tally.clone();
     let Restored { doubts, unexamined, note: of_restored } =
         Restored::add_to(&mut tally, facts, &clock, manifest, gaps.is_empty());
-    let Availability { mut missed, inconclusive } = availability(facts, &analysis.service);
+    let Availability { mut missed, inconclusive, tried_again } = availability(facts, &analysis.service);
     if !gaps.is_empty() {
         // Beyond the prefix, the journal may lack the fault that explains a wait.
         missed.retain(|miss| facts.prefix.as_ref().is_none_or(|it| miss.during.until.0 <= it.until.0));
@@ -134,7 +135,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     result.only_lacks_coverage = result.run_verdict.has_only_shortfalls();
     let of_hosts = listed(survived.iter().map(|(_, problem)| format!("During the run, {problem}.")))
         .chain(starvation::note(facts))
-        .chain(listed(checks.tried_again))
+        .chain(listed(tried_again.into_iter().chain(checks.tried_again)))
         .chain(note);
     notes(facts, &result)
         .into_iter()

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `ready`, `unready` | `Readiness` |
 //! | `incident KIND` | An incident of the tester |
-//! | `starved PERCENT [late=SECONDS]` | `Starved`, on the machine of the nodes |
+//! | `starved PERCENT [late=SECONDS] [delay=SECONDS]` | `Starved`, on the machine of the nodes |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
@@ -65,12 +65,14 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
 }
 
 fn starved(text: &str) -> RunEvent {
-    let (share, late) = text.split_once(" late=").unwrap_or((text, "0"));
+    let seconds = |name| text.split(' ').find_map(|word| word.strip_prefix(name)?.parse().ok());
+    let length = |name| Duration::from_secs_f64(seconds(name).unwrap_or(0.0));
     RunEvent::Health(HealthEvent::Starved {
         machine: "m1".into(),
         nodes: (0..3).map(NodeId).collect(),
-        share_percent: share.parse().unwrap(),
-        latest_wakeup: Duration::from_secs_f64(late.parse().unwrap()),
+        share_percent: text.split(' ').next().unwrap().parse().unwrap(),
+        latest_wakeup: length("late="),
+        store_delay: length("delay="),
     })
 }
 

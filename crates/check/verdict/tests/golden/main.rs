@@ -49,7 +49,7 @@ scripts! {
     incidents: [harm, suspensions, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay, starvation,
+        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay, starvation, late_recoveries,
     ],
 }
 

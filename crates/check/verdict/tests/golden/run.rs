@@ -142,8 +142,9 @@ impl Run {
         let has_deletes = self.facts.plan.workload.mix().delete > 0;
         let ops =
             load::operations(Interval { from: start, until: end.unwrap() }, &nodes, has_deletes, &self.rules);
-        self.assert_the_live_view_agrees(&ops);
-        conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops))
+        let result = conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops));
+        self.assert_the_live_view_agrees(&ops, &result);
+        result
     }
 
     pub fn reasons(&self) -> Vec<String> {
@@ -153,10 +154,18 @@ impl Run {
         Some(Vec::from_iter(reasons)).filter(|all| !all.is_empty()).unwrap_or(vec!["pass".into()])
     }
 
-    fn assert_the_live_view_agrees(&self, ops: &[Timed]) {
+    /// It announces exactly the misses that stand, unless a machine has yet to report its health.
+    fn assert_the_live_view_agrees(&self, ops: &[Timed], result: &verdict::RunResult) {
         let mut traffic = Traffic::new(&CheckConfig::of(&self.facts.plan));
         traffic.note(ops);
-        let at_the_end = availability(&self.facts, &traffic.service(&questions(&self.facts).waits)).missed;
+        let mut at_the_end =
+            availability(&self.facts, &traffic.service(&questions(&self.facts).waits)).missed;
+        let is_withdrawn = |miss: &results::StoreFailure| {
+            let ending = format!("not attributed to the store: {}", miss.evidence);
+            let mut reasons = result.run_verdict.reasons().iter();
+            reasons.any(|reason| reason.why.ends_with(&ending) && !reason.why.contains(" its health"))
+        };
+        at_the_end.retain(|miss| !is_withdrawn(miss));
         let live =
             LiveQuestions::of(&self.facts).map(|it| it.missed(&self.facts, traffic.service(&it.waits)));
         assert_eq!(live.unwrap_or_default(), at_the_end);

@@ -13,8 +13,8 @@ fn logged(from: u32, until: u32, event: RunEvent) -> LoggedEvent {
 }
 
 fn starved(from: u32, until: u32, share_percent: u8) -> LoggedEvent {
-    let (machine, nodes, latest_wakeup) = Default::default();
-    let event = HealthEvent::Starved { machine, nodes, share_percent, latest_wakeup };
+    let (machine, nodes, latest_wakeup, store_delay) = Default::default();
+    let event = HealthEvent::Starved { machine, nodes, share_percent, latest_wakeup, store_delay };
     logged(from, until, RunEvent::Health(event))
 }
 

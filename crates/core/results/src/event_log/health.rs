@@ -30,7 +30,15 @@ pub enum HealthEvent {
     AdapterWaits { delay: Duration },
     /// Something outside the run took CPU time from this `machine`, whose processes got only `share_percent` of what they
     /// wanted. The `nodes` run there. Unlike the others, this is logged whenever it happens. See [`crate::starvation`].
-    Starved { machine: String, nodes: BTreeSet<NodeId>, share_percent: u8, latest_wakeup: Duration },
+    Starved {
+        machine: String,
+        nodes: BTreeSet<NodeId>,
+        share_percent: u8,
+        latest_wakeup: Duration,
+        /// For how long that kept the store's threads from running.
+        #[serde(default)]
+        store_delay: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

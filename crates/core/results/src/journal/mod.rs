@@ -77,7 +77,7 @@ pub struct Episode {
     /// For the last episode of a batch, the other events since the previous batch. A long run keeps only a sample of these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trace: Option<Trace>,
-    /// Whether it is retried because it misfired in starved time, which uses none of its turn's retries.
+    /// Whether it is retried because it misfired or recovered late in starved time, which uses none of its turn's retries.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_starved: bool,
     /// `None` while the episode runs.
@@ -118,8 +118,8 @@ pub enum Ending {
     /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, missed a step
     /// that it was to overlap, or deviated from its script. The episode was retried.
     Retried(Time),
-    /// An incident of the tester overlapped the episode, or the wait for the store to serve after it. The store had
-    /// recovered by this time, and the episode was retried.
+    /// An incident of the tester overlapped the episode, or the wait for the store to serve after it, or starvation
+    /// made that wait too long. The store had recovered by this time, and the episode was retried.
     Interrupted(Time),
 }
 

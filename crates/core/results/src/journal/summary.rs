@@ -341,6 +341,9 @@ impl Episode {
             }
             Some(Ending::Abandoned(_)) => Some(format!("the nemesis was lost during {}", list(self))),
             Some(Ending::Spoiled(_)) => Some(format!("a machine was out during {}", list(self))),
+            Some(Ending::Interrupted(_)) if self.was_starved => {
+                Some("the store recovered late from it, on a machine that was starved of CPU time".to_owned())
+            }
             Some(Ending::Interrupted(_)) => Some("an incident of the tester interrupted it".to_owned()),
             _ => None,
         }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use results::starvation::CALM_PERCENT;
+use results::starvation::{CALM_PERCENT, STALL};
 use serde::{Deserialize, Serialize};
 
 use super::cpu_time::{CpuTime, Usage};
@@ -32,6 +32,7 @@ pub struct StarvedSample {
     pub ended_ago: Duration,
     pub share_percent: u8,
     pub latest_wakeup: Duration,
+    pub store_delay: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +53,8 @@ pub struct CpuMeter {
 
 struct Samples {
     last: CpuTime,
-    /// Each one's beginning, end, share and latest wake-up.
-    starved: VecDeque<(Instant, Instant, u8, Duration)>,
+    /// Each one's beginning, end, share, latest wake-up and delay of the store.
+    starved: VecDeque<(Instant, Instant, u8, Duration, Duration)>,
     count: u64,
 }
 
@@ -84,7 +85,13 @@ impl CpuMeter {
             let (usage, wakeup) =
                 (samples.last.since(&before), std::mem::take(&mut *lock(&self.latest_wakeup)));
             if let Some((percent, wakeup)) = starvation(usage, wakeup) {
-                samples.starved.push_back((before.at, samples.last.at, percent, wakeup));
+                samples.starved.push_back((
+                    before.at,
+                    samples.last.at,
+                    percent,
+                    wakeup,
+                    store_delay(usage, percent, wakeup),
+                ));
                 samples.starved.drain(..samples.starved.len().saturating_sub(SAMPLES_KEPT));
                 samples.count += 1;
             }
@@ -92,12 +99,14 @@ impl CpuMeter {
         // A caller that knows of more has counted those of an earlier agent.
         let new = samples.count.checked_sub(known).unwrap_or(samples.count) as usize;
         let starved = samples.starved.iter().skip(samples.starved.len().saturating_sub(new));
-        let starved = starved.map(|&(began, ended, share_percent, latest_wakeup)| StarvedSample {
-            began_ago: began.elapsed(),
-            ended_ago: ended.elapsed(),
-            share_percent,
-            latest_wakeup,
-        });
+        let starved =
+            starved.map(|&(began, ended, share_percent, latest_wakeup, store_delay)| StarvedSample {
+                store_delay,
+                began_ago: began.elapsed(),
+                ended_ago: ended.elapsed(),
+                share_percent,
+                latest_wakeup,
+            });
         CpuReport {
             starved: starved.collect(),
             count: samples.count,
@@ -126,6 +135,15 @@ fn starvation(usage: Usage, wakeup: Duration) -> Option<(u8, Duration)> {
     let queued = ((store + store_waited) / (cores.max(1.0) * elapsed)).max(1.0);
     let wakeup = wakeup.div_f64(queued).min(Duration::from_secs_f64(elapsed * (1.0 - of_run)));
     (100.0 * of_run < CALM_PERCENT.into()).then_some(((100.0 * of_store).round() as u8, wakeup))
+}
+
+/// For how long the store was kept from running, in a sample with that share and that latest `wakeup`.
+fn store_delay(usage: Usage, percent: u8, wakeup: Duration) -> Duration {
+    let Usage { elapsed, busy, stolen, store, store_waited, .. } = usage;
+    let of_host = if busy > stolen { store * stolen / (busy - stolen) } else { 0.0 };
+    let of_stall = if wakeup >= STALL { wakeup.as_secs_f64() } else { 0.0 };
+    let most = elapsed * f64::from(100 - percent) / 100.0;
+    Duration::from_secs_f64((store_waited + of_host).max(of_stall).clamp(0.0, most))
 }
 
 #[cfg(test)]
@@ -164,6 +182,15 @@ mod tests {
         assert_eq!(percent(Usage { busy: 1.0, own: 1.0, waited: 99.0, ..IDLE }), 100);
         assert_eq!(percent(Usage { cores: 32.0, busy: 30.0, own: 2.0, waited: 0.02, ..IDLE }), 100);
         assert_eq!(percent(Usage { busy: 0.02, stolen: 0.01, own: 0.01, ..IDLE }), 100);
+    }
+
+    #[test]
+    fn a_store_that_only_sleeps_is_not_delayed() {
+        let halved = Usage { busy: 1.0, stolen: 0.5, own: 0.5, waited: 1.0, ..IDLE };
+        let delay = |store, store_waited| {
+            store_delay(Usage { store, store_waited, ..halved }, 50, Duration::ZERO).as_millis()
+        };
+        assert_eq!([delay(0.0, 0.0), delay(0.125, 0.125), delay(0.25, 9.0)], [0, 250, 500]);
     }
 
     #[test]

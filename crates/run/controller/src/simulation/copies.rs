@@ -8,10 +8,11 @@ use agent::{FileInfo, RelativePath, SurvivingState};
 use analysis::streaming::Share;
 use coordination::RoleKind;
 use coordination::timeouts::AGENT_LEASE_TTL;
-use history::{Anomaly, Interval};
+use history::{Anomaly, Interval, NodeId};
 use live_check::Confirmed;
 use results::Phase;
-use results::event_log::{EventLog, ReplyEvent, RunEvent};
+use results::event_log::{EventLog, ProcessEvent, ReplyEvent, RunEvent};
+use results::health::{Cause, HostProblem, Problem};
 use tokio::time::sleep;
 use verdict::{CheckConfig, RunDir, Violation};
 
@@ -28,6 +29,8 @@ pub enum Case {
     AnnouncedViolation,
     /// A node is destroyed with its disk as soon as the leader has a violation saved, which is before any status shows it.
     ViolationBeforeLoss,
+    /// A host's disk has filled up before the violation.
+    ExcusedViolation,
     /// A driver logs a reply that it could not read.
     LostReply,
     /// The leader's machine is lost for good just as the leader has ended a segment.
@@ -41,7 +44,20 @@ impl Injector {
         sleep(self.up_to(8)).await;
         match case {
             Case::AnnouncedCrash => self.crash_once(1).await,
-            Case::AnnouncedViolation | Case::ViolationBeforeLoss => {
+            Case::AnnouncedViolation | Case::ViolationBeforeLoss | Case::ExcusedViolation => {
+                if case == Case::ExcusedViolation {
+                    let (log, now) = (fleet.log.lock().open("controller-9"), network.now());
+                    let found =
+                        HostProblem { problem: Problem::new(Cause::DiskFull, ""), after: None, until: None };
+                    let events = [
+                        ProcessEvent::HostChecked { machine: "other".into(), nodes: vec![NodeId(0)] },
+                        ProcessEvent::HostProblem { machine: "other".into(), found },
+                    ];
+                    for event in events {
+                        log.append(Interval { from: now, until: now }, RunEvent::Process(event));
+                    }
+                    log.flush().await.unwrap();
+                }
                 let witness = vec![serde_json::json!({ "start": network.now(), "end": network.now() })];
                 let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
                 let violation = Violation::new(key, Anomaly::LostWrite, explanation, witness);
@@ -77,9 +93,14 @@ impl Injector {
             }
             return self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
         }
-        while read(&fleet.store, &STATUS).is_none_or(|it| it.store_failures + it.violated_keys == 0) {
+        let has_news = |it: results::Status| {
+            it.store_failures + it.violated_keys > 0
+                || case == Case::ExcusedViolation && it.cannot_pass.is_some()
+        };
+        while !read(&fleet.store, &STATUS).is_some_and(has_news) {
             network.after_messages(1).await;
         }
+        network.log(format!("violated keys shown: {}", read(&fleet.store, &STATUS).unwrap().violated_keys));
         let copies_on = |machine| fallback_copies(&RunDir::at(fleet.run_folder(machine)));
         let holders =
             (0..MACHINES).filter(|machine| copies_on(*machine).iter().any(blames_the_store)).count();
@@ -120,6 +141,13 @@ fn a_failure_can_be_judged_on_two_machines_before_any_status_shows_it() {
 fn a_violation_that_a_status_has_shown_is_not_excused_by_the_loss_of_a_node() {
     simulate_all(Scenario::Copies(Case::ViolationBeforeLoss), few_seeds(), |outcome| {
         (outcome.segments, outcome.violations) == (1, 1)
+    });
+}
+
+#[test]
+fn a_status_counts_no_violation_that_has_an_excuse() {
+    simulate_all(Scenario::Copies(Case::ExcusedViolation), few_seeds(), |outcome| {
+        outcome.log.iter().any(|line| line.contains("violated keys shown: 0"))
     });
 }
 

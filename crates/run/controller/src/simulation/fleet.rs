@@ -330,7 +330,13 @@ impl Fleet {
             "MeasureCpu" => to_value(self.hosts()[index].cpu_percent.map(|share_percent| {
                 let (began_ago, ended_ago, latest_wakeup) =
                     (Duration::from_millis(1100), Duration::ZERO, Duration::ZERO);
-                let starved = vec![StarvedSample { began_ago, ended_ago, share_percent, latest_wakeup }];
+                let starved = vec![StarvedSample {
+                    began_ago,
+                    ended_ago,
+                    share_percent,
+                    latest_wakeup,
+                    store_delay: Duration::ZERO,
+                }];
                 CpuReport { starved, count: 0, measured_ago: ended_ago }
             }))?,
             "Renew" => {

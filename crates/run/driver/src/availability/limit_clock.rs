@@ -71,7 +71,12 @@ mod tests {
         let (clock, began, now) = (LimitClock::default(), Instant::now(), Time(0) + SECOND * 10);
         assert_eq!(clock.stretched(SECOND / 4), SECOND / 4);
         let during = Interval { from: Time(0), until: now + SECOND * 100 };
-        let spells = vec![Spell { during, share_percent: 50, latest_wakeup: Duration::ZERO }];
+        let spells = vec![Spell {
+            during,
+            share_percent: 50,
+            latest_wakeup: Duration::ZERO,
+            store_delay: Duration::ZERO,
+        }];
         clock.hear(News { spells, known_until: during.until }, now);
         assert_eq!([SECOND / 4, SECOND * 30].map(|timeout| clock.stretched(timeout)), [SECOND, SECOND * 32]);
         clock.sleep(SECOND * 16).await;

@@ -44,12 +44,13 @@ impl Executor {
     }
 
     /// Voids the episodes that ended with the last recovery of the whole store, and returns the journal.
-    pub(crate) async fn void_last_batch(&self) -> Result<Journal> {
+    pub(crate) async fn void_last_batch(&self, was_starved: bool) -> Result<Journal> {
         let mut journal = journal::read_journal(&self.store).await?;
         let last = journal.batches().next_back().and_then(|batch| batch.last_to_end().ending.clone());
         for (number, episode) in journal.episodes.iter_mut().enumerate() {
             if episode.ending == last && matches!(last, Some(Ending::Recovered(_))) {
                 episode.ending = Some(Ending::Interrupted(self.cluster.now().latest));
+                episode.was_starved = was_starved;
                 journal::write_episode(&self.store, number, episode).await?;
             }
         }

@@ -53,6 +53,7 @@ impl Executor {
 
     /// The pace of a wait whose limit began at `since`.
     pub(crate) fn pace(&self, since: Time) -> Pace {
+        self.note_wait(since);
         let watched = self.windows.watch(self.machine_monitor.is_alarmed());
         // Once the load has ended no report comes, and the controller has the drivers log that they are out of the way.
         let probed = if self.finishing.is_cancelled() { Some(watched) } else { self.traffic.probed() };
@@ -142,7 +143,9 @@ impl Executor {
                 ready = overdue => ready,
             }
         };
-        self.noting_held_checks(Box::pin(ready)).await
+        let ready = self.noting_held_checks(Box::pin(ready)).await;
+        self.note_wait(since);
+        ready
     }
 
     /// Checks for the time that is `left` of a `limit` that began at `since`, and for longer if a machine is starved.

@@ -51,6 +51,7 @@ use crate::windows::Windows;
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
+    pub late_recoveries: crate::episode::late_recoveries::LateRecoveries,
     pub relay_lags: RelayLags,
     pub starvation: starvation::HeardStarvation,
     pub traffic: Traffic,
@@ -150,6 +151,7 @@ impl Executor {
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,
+            late_recoveries: Default::default(),
             relay_lags: RelayLags::default(),
             starvation: Default::default(),
             invalid_reason: SetOnce::new(),

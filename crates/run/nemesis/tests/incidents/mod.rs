@@ -2,6 +2,7 @@
 
 use coordination::{FreezableRole, RoleKind};
 use results::event_log::IncidentKind;
+use results::event_log::{EventLog, HealthEvent, RunEvent};
 use results::incidents::Incidents;
 use results::starvation::{News, Spell};
 
@@ -146,8 +147,12 @@ async fn a_crash_during_a_pause_or_a_repeated_heal_is_still_a_failure() {
 }
 
 fn starved(until: Time) -> News {
-    let spell =
-        Spell { during: Interval { from: Time(0), until }, share_percent: 50, latest_wakeup: Duration::ZERO };
+    let spell = Spell {
+        during: Interval { from: Time(0), until },
+        share_percent: 50,
+        latest_wakeup: Duration::ZERO,
+        store_delay: Duration::ZERO,
+    };
     News { spells: vec![spell], known_until: END }
 }
 
@@ -215,5 +220,45 @@ async fn a_hold_stays_in_effect_while_the_loads_end_is_put_off() {
             assert!(nemesis.nemesis.hold(true));
         }
         sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// The store is ready 9 s after each of its first restarts, against a limit of 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_late_recovery_is_tried_again_only_if_the_store_waited_for_cpu_time_and_only_a_few_times() {
+    for (delay_percent, late_starts, expected) in
+        [(50, 1, (2, true)), (10, 1, (1, false)), (50, 5, (5, false))]
+    {
+        let mut run = Run::new(&script("", &step(0, 200, "kill = 'all'"))).await;
+        run.plan.store.ready.heal = Duration::from_secs(6);
+        let (hour, from) = (Duration::from_secs(3600), run.model.now().earliest);
+        let (during, store_delay) = (Interval { from, until: from + hour }, hour * delay_percent / 100);
+        let (machine, nodes, latest_wakeup) = Default::default();
+        let log = run.log.open("controller");
+        log.append(
+            during,
+            RunEvent::Health(HealthEvent::Starved {
+                machine,
+                nodes,
+                share_percent: 50,
+                latest_wakeup,
+                store_delay,
+            }),
+        );
+        log.flush().await.unwrap();
+        let nemesis = run.start_nemesis().await;
+        let spells = vec![Spell { during, share_percent: 50, latest_wakeup, store_delay }];
+        nemesis.nemesis.hear_of_starvation(News { spells, known_until: during.until });
+        for attempt in 1..=late_starts {
+            run.until_journalled(|journal| journal.episodes.len() == attempt).await;
+            run.model.facts().never_ready = true;
+            sleep(Duration::from_secs(9)).await;
+            run.model.facts().never_ready = false;
+        }
+        nemesis.until(|progress| progress.done).await;
+        let may_pass = nemesis.nemesis.begin(run.load).invalid_reason.is_none();
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((journal.episodes.len(), journal.unserved.is_none()), expected, "{:?}", journal.unserved);
+        assert_eq!((failures(&journal).len(), may_pass), (0, expected.1));
     }
 }

@@ -1,0 +1,69 @@
+//! Repeats a batch from which the store recovered late, if it waited for CPU time for long enough to explain that.
+//!
+//! The late recovery earns nothing. The verdict accepts it only if its batch is void, and only by its own measure of the delay.
+
+use std::sync::atomic::Ordering;
+
+use history::{Interval, Time};
+use parking_lot::Mutex;
+use results::event_log::{LoadEvent, RunEvent};
+use results::spans::length;
+
+use crate::executor::Executor;
+
+/// A store that is late this often in a row needs a calmer host.
+const MAX_REPEATS_IN_A_ROW: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct LateRecoveries {
+    /// The longest wait for the store since the last batch began, if it came near the limit.
+    longest: Mutex<Option<Interval>>,
+    repeats_in_a_row: Mutex<u32>,
+}
+
+impl Executor {
+    /// The store has been waited for `since` then. The verdict's wait may be a little longer.
+    pub(crate) fn note_wait(&self, since: Time) {
+        let (wait, mut longest) = (self.since(since), self.late_recoveries.longest.lock());
+        if length(wait) > longest.map_or(self.plan.store.ready.heal / 8 * 7, length) {
+            *longest = Some(wait);
+        }
+    }
+
+    /// Whether the last batch is to be repeated. Call it once the whole store has served since.
+    pub(crate) async fn was_late_for_starvation(&self) -> bool {
+        let LateRecoveries { longest, repeats_in_a_row } = &self.late_recoveries;
+        let (repeats, longest) = (std::mem::take(&mut *repeats_in_a_row.lock()), longest.lock().take());
+        let Some(wait) = longest.filter(|_| !self.has_stopped_waiting()) else { return false };
+        if self.finishing.run_until_cancelled(self.await_news_of_starvation(wait.from)).await.is_none() {
+            return false;
+        }
+        let limit = self.plan.store.ready.heal;
+        let (is_starved, undelayed) = {
+            let clock = self.starvation.clock.lock();
+            (clock.starvation().touches(wait), clock.starvation().undelayed(wait))
+        };
+        let is_repeated = is_starved
+            && undelayed <= limit + limit / 8
+            && repeats < MAX_REPEATS_IN_A_ROW
+            && !self.is_extension_spent.load(Ordering::Relaxed);
+        if is_repeated {
+            *repeats_in_a_row.lock() = repeats + 1;
+            self.windows.log_event(self.since(wait.from), RunEvent::Load(LoadEvent::Repeated));
+        } else if is_starved && length(wait) > limit + limit / 4 && self.was_whole_during(wait) {
+            let why = format!(
+                "the store took {:.1?} to serve, and store.ready.heal allows {limit:?}",
+                length(wait)
+            );
+            self.invalid_reason.set(why).ok();
+        }
+        is_repeated
+    }
+
+    /// Whether all of a `wait` counts against the limit: it lay in one window, and the drivers kept asking.
+    fn was_whole_during(&self, wait: Interval) -> bool {
+        let lapses =
+            self.traffic.last_absence().into_iter().chain(self.traffic.last_incident().map(|it| it.until));
+        lapses.chain([self.windows.opened()]).all(|at| at.0 <= wait.from.0)
+    }
+}
