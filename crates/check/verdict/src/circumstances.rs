@@ -20,6 +20,8 @@ pub struct Circumstances {
     pub hosts: Hosts,
     #[serde(default)]
     pub missed: Vec<results::StoreFailure>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_first_start: Option<results::StoreFailure>,
     #[serde(default)]
     pub unexcused: BTreeSet<Anomaly>,
     /// Events, which the record has too unless it is lost.
@@ -29,10 +31,21 @@ pub struct Circumstances {
 impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
-        let Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log } = other;
+        let Circumstances {
+            load,
+            journal,
+            healed,
+            drained_without,
+            hosts,
+            missed,
+            failed_first_start,
+            unexcused,
+            log,
+        } = other;
         let Journal { episodes, incidents, given_up, restores } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
+        self.failed_first_start = self.failed_first_start.take().or(failed_first_start);
         self.hosts.add(hosts);
         self.unexcused.extend(unexcused);
         keep_longer(&mut self.missed, missed);
@@ -48,18 +61,48 @@ impl Circumstances {
     pub(crate) fn add_to(self, facts: &mut Facts) {
         let mut all = Circumstances::of(facts);
         all.add(self);
-        let Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log } = all;
+        let Circumstances {
+            load,
+            journal,
+            healed,
+            drained_without,
+            hosts,
+            missed,
+            failed_first_start,
+            unexcused,
+            log,
+        } = all;
         facts.ended_before_load &= load.is_none();
         (facts.load, facts.journal, facts.healed) = (load, journal, healed);
         (facts.drained_without, facts.hosts, facts.missed) = (drained_without, hosts, missed);
-        facts.unexcused = unexcused;
+        (facts.failed_first_start, facts.unexcused) = (failed_first_start, unexcused);
         facts.add_events(log);
     }
 
     pub fn of(facts: &Facts) -> Circumstances {
-        let Facts { load, journal, healed, drained_without, hosts, missed, unexcused, log, .. } =
-            facts.clone();
-        Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log }
+        let Facts {
+            load,
+            journal,
+            healed,
+            drained_without,
+            hosts,
+            missed,
+            failed_first_start,
+            unexcused,
+            log,
+            ..
+        } = facts.clone();
+        Circumstances {
+            load,
+            journal,
+            healed,
+            drained_without,
+            hosts,
+            missed,
+            failed_first_start,
+            unexcused,
+            log,
+        }
     }
 }
 

@@ -22,6 +22,7 @@ enum Subject {
     Stream(StreamId),
     Progress,
     Problem(Problem),
+    FailedFirstStart,
     Episode(usize),
     Unplanned(usize),
     GaveUp,
@@ -46,6 +47,7 @@ impl LoggedFacts {
             ControlEvent::Stream(listed) => Subject::Stream(listed.stream.id),
             ControlEvent::Progress { .. } => Subject::Progress,
             ControlEvent::Problem(problem) => Subject::Problem(problem.clone()),
+            ControlEvent::FailedFirstStart(_) => Subject::FailedFirstStart,
             ControlEvent::Episode { number, .. } => Subject::Episode(*number),
             ControlEvent::Unplanned { number, .. } => Subject::Unplanned(*number),
             ControlEvent::GaveUp(_) => Subject::GaveUp,
@@ -81,6 +83,7 @@ impl Facts {
                 }
                 ControlEvent::Problem(problem) if self.problems.contains(&problem) => {}
                 ControlEvent::Problem(problem) => self.problems.push(problem),
+                ControlEvent::FailedFirstStart(failure) => known.failed_first_start = Some(*failure),
                 ControlEvent::Episode { episode, .. } => known.journal.episodes.push(*episode),
                 ControlEvent::Unplanned { incident, .. } => known.journal.incidents.push(incident),
                 ControlEvent::GaveUp(why) => known.journal.given_up = Some(why),

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use history::{Interval, Restore, Time};
 use plan::{Overrides, Plan};
 use record::{Encoder, FileName, Listed, Record, Stream, StreamId};
-use results::Problem;
 use results::event_log::{ControlEvent, IncidentKind, LoggedEvent, RunEvent};
+use results::{Problem, StoreFailure, StoreFailureKind};
 use verdict::{Facts, Load};
 
 const LOAD_START: Time = Time(1);
@@ -86,4 +86,12 @@ fn a_mark_counts_for_nothing_if_an_event_before_it_is_lost() {
 fn the_marks_of_another_run_count_for_nothing() {
     let facts = facts_from("another", &rounds());
     assert_eq!((facts.prefix, facts.load), (None, None));
+}
+
+#[test]
+fn a_failed_first_start_is_in_the_record() {
+    let during = Interval { from: Time(0), until: Time(0) };
+    let failure = StoreFailure::new(StoreFailureKind::FirstStart, Vec::new(), during, "it exited");
+    let events = round(10, 0, vec![ControlEvent::FailedFirstStart(failure.clone().into())]);
+    assert_eq!(facts_from("run", &events).failed_first_start, Some(failure));
 }

@@ -21,7 +21,7 @@ use history::{Interval, Time};
 
 use crate::event_log::{HealthEvent, LoadEvent, LoggedEvent, RunEvent, SuspensionCause};
 use crate::incidents::{Incident, Incidents};
-use crate::spans::{Spans, length, overlap};
+use crate::spans::{Spans, length};
 use crate::starvation::Starvation;
 
 /// A starved second is worth at least this much of a second of load, so that a load always ends.

@@ -1,8 +1,8 @@
 //! Has each failure saved before the run's status shows it.
 //!
 //! Whoever reads of a failure may kill the run at once, and the coordination store may be lost at any time. So the leader
-//! first commits all that the failure's verdict needs, and then waits until the [`fallback`] copies have it. That wait is
-//! bounded: a failure that can't be saved is still shown, and the status says what it waits for.
+//! first commits all that the failure's verdict needs, and then waits until the [`fallback`] copies have it. If that takes
+//! long, the status says what it waits for.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -43,7 +43,8 @@ impl Reports {
     pub fn failures_seen(&self) -> FailureCounts {
         FailureCounts {
             violated_keys: self.checkers.values().map(|checker| checker.violated_keys).sum(),
-            store_failures: self.store_failures.count + self.missed.len() as u64,
+            store_failures: self.store_failures.count
+                + self.missed.iter().chain(&self.failed_first_start).count() as u64,
             has_lost_reply: self.lost_reply.is_some() || self.unexplained_hang.is_some(),
         }
     }
@@ -64,7 +65,8 @@ impl Run {
                 biased;
                 seen = self.failures_other_than(handled) => seen,
                 Some(Ok(())) = late_copies => {
-                    (unanswered, self.reports().has_unsaved_failures) = (None, false);
+                    let reports = &mut *self.reports();
+                    (unanswered, reports.announced, reports.has_unsaved_failures) = (None, handled, false);
                     continue;
                 }
             };
@@ -75,7 +77,8 @@ impl Run {
                         matches!(timeout(SAVE_TIMEOUT, self.await_copies(request)).await, Ok(Ok(())));
                     (handled, unanswered) = (seen, (!is_saved).then_some(request));
                     let reports = &mut *self.reports();
-                    (reports.announced, reports.has_unsaved_failures) = (seen, !is_saved);
+                    reports.announced = if is_saved { seen } else { reports.announced };
+                    reports.has_unsaved_failures = !is_saved;
                 }
                 // No status can be published either.
                 Err(error) => warn!("can't save the run's failures yet: {error:#}"),
@@ -84,7 +87,7 @@ impl Run {
         }
     }
 
-    /// What the status waits for, if it shows a failure that is not saved.
+    /// What the status waits for, if a failure is not saved yet.
     pub(crate) fn awaited_copies(&self) -> &'static str {
         match self.run_spec.mode {
             Mode::Local => "the failures to be saved in the run's folder",

@@ -50,19 +50,13 @@ impl Run {
             self.store.put(&RESULT_MACHINE, &None).await?;
         }
         self.prepare_next_segment().await?;
-        let mut attempts = 1;
-        while let Err(error) = self.check().await {
-            if attempts == MAX_ATTEMPTS {
-                return Err(error);
-            }
-            attempts += 1;
-            self.note_event(format!("checking was restarted: {error:#}")).await?;
-        }
+        self.check_with_retries().await?;
         if let Some(ended) = self.state().ended {
-            if is_on_fleet {
-                self.await_second_copy(ended).await?;
+            if !is_on_fleet || self.await_second_copy(ended).await? {
+                return Ok(Phase::Replacing);
             }
-            return Ok(Phase::Replacing);
+            // The segment is now the run's last.
+            self.check_with_retries().await?;
         }
         if is_on_fleet {
             self.store.put(&RESULT_MACHINE, &Some(self.context.machine.clone())).await?;
@@ -72,6 +66,18 @@ impl Run {
             }
         }
         Ok(Phase::Done)
+    }
+
+    async fn check_with_retries(&self) -> Result<()> {
+        let mut attempts = 1;
+        while let Err(error) = self.check().await {
+            if attempts == MAX_ATTEMPTS {
+                return Err(error);
+            }
+            attempts += 1;
+            self.note_event(format!("checking was restarted: {error:#}")).await?;
+        }
+        Ok(())
     }
 
     /// Archives the run with all that its other machines would otherwise take with them when they prune it.

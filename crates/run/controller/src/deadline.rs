@@ -38,13 +38,14 @@ pub(crate) struct Extensions {
 }
 
 impl Deadline {
-    pub fn of(plan: &Plan, account: &Account, start: Time, now: Time) -> Deadline {
+    /// So much unsent load is `unlogged` as yet.
+    pub fn of(plan: &Plan, account: &Account, start: Time, now: Time, unlogged: Duration) -> Deadline {
         let until = if account.open_suspension().is_some() { now } else { Time(i64::MAX) };
         let (load, limit) = (Interval { from: start, until }, plan.tester.max_extension);
         let (lost, repeated) = (account.lost().length_within(load), account.repeated(load));
         Deadline {
             base: start + plan.workload.duration + account.only_suspended(load) + lost.min(limit),
-            unsent: account.unsent().min(limit.saturating_sub(lost + repeated)),
+            unsent: (account.unsent() + unlogged).min(limit.saturating_sub(lost + repeated)),
             repeated,
             is_extension_spent: account.extension_needed(load) >= limit,
         }
@@ -73,8 +74,8 @@ impl Extensions {
 }
 
 impl Run {
-    pub(crate) fn deadline(&self, start: Time, now: Time) -> Deadline {
-        Deadline::of(&self.run_spec.plan, &self.account(), start, now)
+    fn deadline(&self, start: Time, now: Time) -> Deadline {
+        Deadline::of(&self.run_spec.plan, &self.account(), start, now, Duration::ZERO)
     }
 
     /// How much more load is to come, unless the schedule outlasts it.

@@ -5,13 +5,14 @@
 //! the end, of those queues alone. A correct store soon delivers the message.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use coordination::RoleKind;
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use driver::{Drain, Drained, Search};
-use futures::future::try_join_all;
+use futures::future::select_all;
 use history::{Time, count};
 use results::event_log::SuspensionCause;
 use tokio::time::{Instant, sleep, timeout};
@@ -43,14 +44,31 @@ impl Run {
             queues(lost.len())
         );
         if !outcome?.is_empty() {
-            let request =
-                live_check::ConfirmLosses { drained_at: self.state().drained_at, as_of: self.stamp().await? };
-            let checkers = Slot::all(RoleKind::Checker, &self.run_spec.plan);
-            try_join_all(checkers.map(|slot| self.roles.ask(slot, &request, LONG_CALL_TIMEOUT))).await?;
             // With `--fail-fast`, an episode that began now would only be cut short.
             timeout(CONFIRMATION_WAIT, self.until(|state| state.first_violation.is_some())).await.ok();
         }
         Ok(())
+    }
+
+    /// Has each checker confirm the losses that an early drain has found, and each of its successors too.
+    pub(crate) async fn keep_confirming_losses(&self) -> Result<Infallible> {
+        self.until(|state| !state.drained_at.is_empty()).await;
+        let tell = async |slot| -> Result<Infallible> {
+            loop {
+                let request = live_check::ConfirmLosses {
+                    drained_at: self.state().drained_at,
+                    as_of: self.stamp().await?,
+                };
+                let (checker, _) = self.roles.ask(slot, &request, LONG_CALL_TIMEOUT).await?;
+                self.roles.await_loss(&checker).await;
+            }
+        };
+        let checkers = Slot::all(RoleKind::Checker, &self.run_spec.plan);
+        // Only the live view and `--fail-fast` depend on that.
+        let Err(error) = select_all(checkers.map(|slot| Box::pin(tell(slot)))).await.0;
+        self.note_event(format!("the losses of a drain during the load were left to the end: {error:#}"))
+            .await?;
+        std::future::pending().await
     }
 
     /// For each queue that still lacks messages, returns when its drain began.

@@ -42,6 +42,16 @@ impl fmt::Display for InterruptedSetup {
     }
 }
 
+/// Why a start says nothing of the store.
+#[derive(Debug)]
+pub(crate) struct AdapterFailed(pub String);
+
+impl fmt::Display for AdapterFailed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 impl Run {
     /// Commits the start of the load, or else the phase [`Phase::Replacing`].
     pub(crate) async fn start(&self) -> Result<()> {
@@ -54,6 +64,9 @@ impl Run {
             (Some(Trouble::Kill(what)), _) | (Some(Trouble::Silence(what)), Err(_)) => what,
             (None, Err(error)) if error.is::<InterruptedSetup>() => InterruptedSetup.to_string(),
             (None, Err(error)) if error.is::<NotCrashed>() => NotCrashed.to_string(),
+            (_, Err(error)) if error.is::<AdapterFailed>() && !self.state().first_crashes.is_empty() => {
+                format!("the adapter failed after a crash ({:.400})", error.to_string())
+            }
             (_, Err(error)) if error.is::<NotUp>() && !self.state().first_crashes.is_empty() => {
                 let failure = self.failure_of_first_start(&error).await?;
                 self.update_state(|state| state.failed_first_start.clone_from(&failure)).await?;

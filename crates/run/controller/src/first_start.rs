@@ -20,10 +20,10 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::events::{LOG_LINES, START};
-use results::{StoreFailure, StoreFailureKind};
+use results::{Exit, StoreFailure, StoreFailureKind};
 use sandbox::{Action, Reaction, State, Trigger, When};
 use tokio::time::Instant;
-use verdict::attribution::Effect;
+use verdict::attribution::{self, Effect};
 
 use crate::run::Run;
 
@@ -138,6 +138,12 @@ impl Run {
             return Ok(());
         }
         Err(self.early_exit().await.map_or_else(|| anyhow!(NotCrashed), |exit| anyhow!(NotUp(exit))))
+    }
+
+    /// Whether the last of a node's `exits` came after a crash, and is one that the plan expects at any time.
+    pub(crate) fn follows_first_crash_as_expected(&self, exits: &[Exit]) -> bool {
+        let is_expected = |exit| attribution::is_expected(&self.run_spec.plan, exit, &Default::default());
+        !self.state().first_crashes.is_empty() && exits.last().is_some_and(is_expected)
     }
 
     /// The store's failure, unless a host may have caused the `error` that followed the crashes.

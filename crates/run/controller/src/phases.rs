@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use verdict::Load;
 
-use crate::deadline::Extensions;
+use crate::deadline::{Deadline, Extensions};
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::shares;
@@ -105,8 +105,11 @@ impl Run {
                 Some(now) if !self.load_left(now).is_zero() => now,
                 _ => self.stamp().await?,
             };
-            self.log_unsent_load(&mut unsent, now);
-            let (so_far, deadline) = (Interval { from: start, until: now }, self.deadline(start, now));
+            let unlogged = self.log_unsent_load(&mut unsent, now);
+            let (so_far, deadline) = (
+                Interval { from: start, until: now },
+                Deadline::of(plan, &self.account(), start, now, unlogged),
+            );
             let end = extensions.end(&deadline, now, is_hopeless);
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
@@ -233,8 +236,10 @@ impl Run {
         report.probed.take_if(|_| report.is_partial);
         report.last_incident =
             self.account().incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
+        // A first start that failed was another cluster's.
+        let of_first_start = u64::from(self.reports().failed_first_start.is_some());
         let failures = self.reports().announced;
-        report.has_failure = failures.violated_keys + failures.store_failures > 0;
+        report.has_failure = failures.violated_keys + failures.store_failures > of_first_start;
         let replies = self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         let owed = driver::Owed(replies.into_iter().flat_map(|(_, owed)| owed).collect());
         if !owed.0.is_empty() {

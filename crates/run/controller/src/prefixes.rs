@@ -147,8 +147,9 @@ fn events_of_journal(journal: Journal, first_episode: usize) -> impl Iterator<It
 }
 
 fn events_of_state(state: State) -> impl Iterator<Item = ControlEvent> {
-    let State { load, healed, drained_without, harm, problems, .. } = state;
+    let State { load, healed, drained_without, harm, problems, failed_first_start, .. } = state;
     let progress =
         ControlEvent::Progress { load_ended: load.and_then(|it| it.end), healed, drained_without, harm };
-    problems.into_iter().map(ControlEvent::Problem).chain([progress])
+    let first_start = failed_first_start.map(|failure| ControlEvent::FailedFirstStart(failure.into()));
+    problems.into_iter().map(ControlEvent::Problem).chain(first_start).chain([progress])
 }

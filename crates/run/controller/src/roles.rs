@@ -99,7 +99,7 @@ impl Roles {
         live[&slot].clone()
     }
 
-    async fn await_loss(&self, instance: &RoleInstance) {
+    pub async fn await_loss(&self, instance: &RoleInstance) {
         let is_gone = |live: &BTreeMap<Slot, LiveRole>| {
             live.get(&instance.slot).is_none_or(|now| now.instance != *instance)
         };

@@ -163,10 +163,20 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
 
 /// Leaves out the events, which are not in the coordination store.
 pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
-    let State { load, healed, drained_without, hosts, missed, unexcused, .. } =
+    let State { load, healed, drained_without, hosts, missed, failed_first_start, unexcused, .. } =
         store.value(&STATE).await?.unwrap_or_default();
     let journal = nemesis::read_journal(store).await?;
-    Ok(Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log: Vec::new() })
+    Ok(Circumstances {
+        load,
+        journal,
+        healed,
+        drained_without,
+        hosts,
+        missed,
+        failed_first_start,
+        unexcused,
+        log: Vec::new(),
+    })
 }
 
 /// The run, as its leader sees it.
@@ -356,9 +366,11 @@ pub(crate) struct Reports {
     pub checkers: BTreeMap<u32, live_check::Progress>,
     pub faults_in_force: Vec<String>,
     pub store_failures: nemesis::FailureSummary,
+    /// As [`Facts::failed_first_start`], once the start with no crash has succeeded.
+    pub failed_first_start: Option<results::StoreFailure>,
     /// The recovery limits that the store has missed. The nemesis counts only its crashes.
     pub missed: Vec<results::StoreFailure>,
-    /// The failures that the status may show, and whether any of them is shown although it could not be saved.
+    /// The failures that the status may show, and whether others have long been waiting to be saved.
     pub announced: FailureCounts,
     pub has_unsaved_failures: bool,
     pub headline: Option<String>,

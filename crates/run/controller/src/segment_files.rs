@@ -32,7 +32,7 @@ const RECEIPTS: Dir<SegmentId> = Dir::new("copies/segment");
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 /// The leader is waiting.
 const QUICK_RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// The leader waits for this long, which covers the replacement of a standby, and for the files at this rate.
+/// The leader waits for a machine that is away, for this long to replace a standby, and for the files at this rate.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOWEST_COPY_BYTES_PER_S: u64 = 5_000_000;
 const LOGS: &str = "logs";
@@ -72,27 +72,29 @@ impl Run {
         results
     }
 
-    /// Waits until another machine has the folder of the segment that has `ended`. A run that has no second machine for it
-    /// goes on, and says so.
-    pub(crate) async fn await_second_copy(&self, ended: EarlierSegment) -> Result<()> {
+    /// Waits until another machine has the folder of the segment that has `ended`. Returns false if none does, which is
+    /// a problem that ends the run while its recorders still have their copies.
+    pub(crate) async fn await_second_copy(&self, ended: EarlierSegment) -> Result<bool> {
         let segment = SegmentId { number: self.run_spec.past.segments.len() + 1, digest: ended.digest };
         self.store.put(&ENDING, &segment).await?;
         let own = &self.context.machine;
         let files = async { files_of_segment(&self.machines.agent(own)?, &RelativePath::default()).await };
         let bytes: u64 = files.await.iter().flatten().map(|file| file.bytes).sum();
-        let limit = COPY_TIMEOUT + Duration::from_secs(bytes / SLOWEST_COPY_BYTES_PER_S);
+        let for_a_machine = nemesis::outage_timeout(&self.run_spec.plan);
+        let limit = for_a_machine + COPY_TIMEOUT + Duration::from_secs(bytes / SLOWEST_COPY_BYTES_PER_S);
         let copied = async {
             let mut receipts = self.store.watch_dir(&RECEIPTS);
             while !receipts.next().await?.iter().any(|(name, it)| name != own.as_str() && it.value == segment)
             {
             }
-            Ok(())
+            Ok(true)
         };
         if let Some(copied) = self.context.active_time().timeout(limit, copied).await {
             return copied;
         }
         let number = segment.number;
-        self.note_event(format!("no other machine copied segment {number} from {own} within {limit:?}")).await
+        let why = format!("no other machine copied segment {number} from {own} within {limit:?}");
+        self.note_problem(format!("no fresh cluster was set up: {why}")).await.map(|()| false)
     }
 }
 

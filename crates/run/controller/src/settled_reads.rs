@@ -65,6 +65,7 @@ impl Run {
             biased;
             done = self.load() => done,
             Err(error) = self.follow_suspicions() => Err(error),
+            Err(error) = self.keep_confirming_losses() => Err(error),
         }
     }
 

@@ -13,7 +13,7 @@ use plan::Topology;
 use sandbox::Action;
 use tokio::time::sleep;
 
-use crate::false_starts::InterruptedSetup;
+use crate::false_starts::{AdapterFailed, InterruptedSetup};
 use crate::first_start::NotUp;
 use crate::placement::Slot;
 use crate::run::Run;
@@ -98,10 +98,12 @@ impl Run {
         let driver = Slot { kind: RoleKind::Driver, index: 0 };
         let extra = Some(driver::extra_registers_timeout(&self.run_spec.plan)).filter(|it| !it.is_zero());
         let limit = within + ROLE_FAILOVER_TIMEOUT + extra.map_or(Duration::ZERO, |extra| 4 * within + extra);
+        let not_ready = |why| format!("the store was not ready within {within:?}: {why}");
         match self.roles.ask(driver, &driver::Prepare { within }, limit).await?.1 {
             Prepared::Yes => Ok(()),
             Prepared::Never { why } => bail!("{why}"),
-            Prepared::No { why } => bail!(NotUp(format!("the store was not ready within {within:?}: {why}"))),
+            Prepared::No { why } => bail!(NotUp(not_ready(why))),
+            Prepared::AdapterFailed { why } => bail!(AdapterFailed(not_ready(why))),
         }
     }
 
@@ -115,11 +117,16 @@ impl Run {
         }
     }
 
+    /// After a crash in the first start, a node that exits as the plan expects is started again.
     pub(crate) async fn early_exit(&self) -> Option<String> {
         let statuses =
             join_all(self.machines.agents().into_iter().map(async |agent| agent.statuses().await)).await;
         for (node, status) in statuses.into_iter().flatten().flatten() {
             if let sandbox::State::Exited(how) = status.state {
+                if self.follows_first_crash_as_expected(&status.recent_exits) {
+                    self.host_of(node).ok()?.act(&[node], &Action::Start).await.ok();
+                    continue;
+                }
                 return Some(format!(
                     "{node} ended before the load began ({how}){}",
                     self.log_tail(node).await

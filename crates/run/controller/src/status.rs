@@ -59,7 +59,8 @@ impl Run {
         let violated_keys = || self.reports().checkers.values().map(|one| one.violated_keys).sum::<u64>();
         let violated_before = violated_keys();
         {
-            let mut reports = self.reports();
+            let (state, mut reports) = (self.state(), self.reports());
+            reports.failed_first_start = state.load.and(state.failed_first_start);
             let has_gap =
                 self.world.record_health().has_gap || reports.checkers.values().any(|one| one.has_gap);
             let since = reports.gap_since.take().unwrap_or_else(|| self.context.active_time().stopwatch());
@@ -107,6 +108,7 @@ impl Run {
         let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
         let FailureCounts { violated_keys, store_failures, .. } = reports.failures_to_show(state.phase);
         let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
+        let store_failure = reports.failed_first_start.as_ref().or(store_failure);
         let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
         let mut status = Status {
             phase: state.phase,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use history::{Interval, Time};
 use results::Counts;
 use results::event_log::{LoadEvent, RunEvent};
+use results::spans::length;
 
 use crate::run::Run;
 
@@ -23,6 +24,8 @@ pub(crate) struct UnsentLoad {
     surplus: u64,
     /// Each with the share of its load that was not sent.
     samples: VecDeque<(Interval, f64)>,
+    /// The share of the last known sample that starvation took.
+    last_taken: f64,
 }
 
 impl UnsentLoad {
@@ -42,7 +45,8 @@ impl UnsentLoad {
 }
 
 impl Run {
-    pub(crate) fn log_unsent_load(&self, unsent: &mut UnsentLoad, now: Time) {
+    /// Returns how much more will be logged, if the samples that await their reports are as starved as the last.
+    pub(crate) fn log_unsent_load(&self, unsent: &mut UnsentLoad, now: Time) -> Duration {
         let mut counts = Counts::default();
         self.reports().drivers.values().for_each(|driver| counts += driver.counts);
         unsent.sample(now, counts);
@@ -50,9 +54,15 @@ impl Run {
             |(during, _): &mut (Interval, f64)| self.starvation.lock().clock.known(*during) == *during;
         while let Some((during, share)) = unsent.samples.pop_front_if(is_known) {
             let lost = self.account().taken_by_starvation(during, share);
+            unsent.last_taken = lost.div_duration_f64(length(during));
             if !lost.is_zero() {
                 self.log_to_account(during, RunEvent::Load(LoadEvent::Unsent { lost }));
             }
         }
+        let counted = self.account().counted();
+        let expected = |&(during, share): &(Interval, f64)| {
+            counted.length_within(during).mul_f64(share.min(unsent.last_taken))
+        };
+        unsent.samples.iter().map(expected).sum()
     }
 }

@@ -23,6 +23,10 @@ pub enum Prepared {
     No {
         why: String,
     },
+    /// The adapter's own failure kept it from asking the store.
+    AdapterFailed {
+        why: String,
+    },
     /// The adapter can't carry out the plan.
     Never {
         why: String,

@@ -35,6 +35,8 @@ pub struct Nemesis {
     inherited: Mutex<Journal>,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
+    /// Set by a request that comes only once the load has begun. One that takes over in the final reads gets no other.
+    sighted: SetOnce<()>,
     /// By how much the controller has put off the end in `load`.
     extension: watch::Sender<Duration>,
     load_end: LoadEnd,
@@ -65,6 +67,7 @@ impl Nemesis {
             inherited: Mutex::new(journal),
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
+            sighted: SetOnce::new(),
             extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
             may_inject: AtomicBool::new(true),
@@ -126,6 +129,7 @@ impl Nemesis {
 
     /// Answers [`SightNodes`](crate::SightNodes).
     pub async fn sight_nodes(&self, after: Time) -> Result<bool> {
+        self.sighted.set(()).ok();
         let Executor { machine_monitor, watchdog, failures, store, .. } = &self.executor;
         let nodes = &self.executor.all() - &self.executor.lost_nodes();
         let exits = join_all(nodes.iter().map(|node| watchdog.has_logged_exits(*node)));
@@ -246,6 +250,7 @@ impl Nemesis {
                 biased;
                 _ = self.executor.has_undone_faults.wait() => {}
                 _ = async { tokio::join!(self.taken_over.wait(), load()) } => {}
+                _ = async { tokio::join!(self.taken_over.wait(), self.sighted.wait()) } => {}
             }
             self.executor.watchdog.run().await
         };

@@ -129,7 +129,8 @@ pub fn may_be_foreign(plan: &Plan, exit: &Exit) -> bool {
     answer(plan, exit, &[], &BTreeSet::new()).is_foreign()
 }
 
-fn is_expected(plan: &Plan, Exit { status, process, .. }: &Exit, faults: &BTreeSet<FaultKind>) -> bool {
+/// Whether `store.expected_exits` allows the exit while these kinds of fault are active or just healed.
+pub fn is_expected(plan: &Plan, Exit { status, process, .. }: &Exit, faults: &BTreeSet<FaultKind>) -> bool {
     plan.store.expected_exits.iter().any(|ExpectedExit { code, signal, after, helper }| {
         (!helper || *process == StoreProcess::Helper)
             && code.is_none_or(|code| *status == ExitStatus::Code(code))

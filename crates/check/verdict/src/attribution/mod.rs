@@ -22,7 +22,7 @@ use results::journal::{Incident, Nodes, names};
 use results::{DeviationKind, Exit, StoreFailure, StoreProcess};
 
 pub use self::excuse::{Effect, Excuse, Scope};
-pub use self::exit::{Account, Answer, Doubt, JudgedExit, may_be_foreign};
+pub use self::exit::{Account, Answer, Doubt, JudgedExit, is_expected, may_be_foreign};
 pub use self::exposure::Exposures;
 pub use self::kills::Kills;
 pub use self::migration::migrate;

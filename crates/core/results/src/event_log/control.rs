@@ -10,7 +10,7 @@ use record::Listed;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::{Episode, Incident};
-use crate::{Harm, Problem};
+use crate::{Harm, Problem, StoreFailure};
 
 /// An event replaces any earlier one about the same stream, episode or other subject.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum ControlEvent {
         harm: Option<Harm>,
     },
     Problem(Problem),
+    /// How an earlier cluster failed after a crash in its first start.
+    FailedFirstStart(Box<StoreFailure>),
     /// The episode at this place in the fault journal, without what only the search reads.
     Episode {
         number: usize,

@@ -32,6 +32,10 @@ pub enum Case {
     LostReply,
     /// The leader's machine is lost for good just as the leader has ended a segment.
     LeaderLostWithSegment,
+    /// The standby saves nothing until 8 s after a violation.
+    ViolationWithSlowStandby,
+    /// The standby never copies an ended segment.
+    SegmentWithSlowStandby,
 }
 
 impl Injector {
@@ -41,7 +45,17 @@ impl Injector {
         sleep(self.up_to(8)).await;
         match case {
             Case::AnnouncedCrash => self.crash_once(1).await,
-            Case::AnnouncedViolation | Case::ViolationBeforeLoss => {
+            Case::SegmentWithSlowStandby => {
+                self.record.lock().is_standby_slow = true;
+                return self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
+            }
+            Case::AnnouncedViolation | Case::ViolationBeforeLoss | Case::ViolationWithSlowStandby => {
+                self.record.lock().is_standby_slow = case == Case::ViolationWithSlowStandby;
+                let record = self.record.clone();
+                tokio::spawn(async move {
+                    sleep(Duration::from_secs(8)).await;
+                    record.lock().is_standby_slow = false;
+                });
                 let witness = vec![serde_json::json!({ "start": network.now(), "end": network.now() })];
                 let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
                 let violation = Violation::new(key, Anomaly::LostWrite, explanation, witness);
@@ -109,7 +123,7 @@ pub fn list(top: &Path, path: RelativePath) -> Vec<FileInfo> {
 
 #[test]
 fn a_failure_can_be_judged_on_two_machines_before_any_status_shows_it() {
-    for case in [Case::AnnouncedCrash, Case::AnnouncedViolation] {
+    for case in [Case::AnnouncedCrash, Case::AnnouncedViolation, Case::ViolationWithSlowStandby] {
         simulate_all(Scenario::Copies(case), few_seeds(), |outcome| {
             outcome.log.iter().any(|line| line.contains("2 machines have the failure"))
         });
@@ -127,6 +141,14 @@ fn a_violation_that_a_status_has_shown_is_not_excused_by_the_loss_of_a_node() {
 fn an_ended_segment_outlives_the_machine_that_ended_it() {
     let scenario = Scenario::Copies(Case::LeaderLostWithSegment);
     simulate_all(scenario, few_seeds(), |outcome| passed(outcome) && outcome.segments == 1);
+}
+
+#[test]
+fn no_fresh_cluster_ends_the_recorders_of_a_segment_that_only_one_machine_has() {
+    simulate_all(Scenario::Copies(Case::SegmentWithSlowStandby), few_seeds(), |outcome| {
+        let has_ended = outcome.reasons.iter().any(|why| why.contains("no other machine copied segment 1"));
+        has_ended && outcome.launches == 11
+    });
 }
 
 #[test]

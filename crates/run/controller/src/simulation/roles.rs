@@ -67,6 +67,8 @@ pub struct Record {
     /// How often a driver has replaced its clients.
     pub reconnects: u32,
     pub has_gap: bool,
+    /// Whether the standby's machine is too slow to save any copy.
+    pub is_standby_slow: bool,
     /// What each checker reports.
     pub violated_keys: u64,
     pub is_sealed: bool,
@@ -201,12 +203,14 @@ impl Process {
             while read(store, &segment_files::ENDING).is_none() {
                 sleep(Duration::from_secs(1)).await;
             }
+            self.unless_slow().await;
             copier.copy_ending_segments().await
         };
         let failures = async {
             while read(store, &fallback::COPY_REQUEST).is_none() {
                 sleep(Duration::from_secs(1)).await;
             }
+            self.unless_slow().await;
             let (run_spec, own) = (read(store, &RunSpec::KEY).unwrap(), RunDir::at(&context.folder));
             let log = self.fleet.log.lock().open("reader");
             fallback::keep_copy(context, &run_spec, &log, own).await
@@ -216,6 +220,14 @@ impl Process {
             never = earlier => never,
             never = ending => never,
             never = failures => never,
+        }
+    }
+
+    async fn unless_slow(&self) {
+        while self.record.lock().is_standby_slow
+            && self.fleet.oracle.leader(RoleKind::Controller) != Some(self.role.name())
+        {
+            sleep(Duration::from_secs(1)).await;
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use adapters::{Retries, Unsupported};
+use adapters::{AdapterFailure, Retries, Unsupported};
 use anyhow::Context;
 use history::{Interval, Time};
 use plan::HomeKeys;
@@ -46,7 +46,10 @@ impl Driver {
             Ok(()) => PREPARE_RETRIES.run(within, attempt).await,
             Err(error) => Err(error),
         };
-        Ok(prepared.unwrap_or_else(|error| Prepared::No { why: format!("{error:#}") }))
+        Ok(prepared.unwrap_or_else(|error| match format!("{error:#}") {
+            why if error.is::<AdapterFailure>() => Prepared::AdapterFailed { why },
+            why => Prepared::No { why },
+        }))
     }
 
     pub(super) async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<RecentActivity> {

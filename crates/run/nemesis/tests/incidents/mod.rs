@@ -217,3 +217,27 @@ async fn a_hold_stays_in_effect_while_the_loads_end_is_put_off() {
         sleep(Duration::from_millis(250)).await;
     }
 }
+
+/// During the final reads the controller sends neither `Begin` nor `Finish`.
+#[tokio::test(start_paused = true)]
+async fn a_nemesis_that_takes_over_after_the_last_heal_restarts_a_node_that_stops() {
+    let run = Run::new(&script("", PAUSE)).await;
+    run.run_once().await;
+    let successor = Arc::new(run.new_nemesis().await);
+    let running = successor.clone();
+    let _task = AbortOnDropHandle::new(tokio::spawn(async move { running.run().await.unwrap() }));
+    successor.sight_nodes(run.model.now().latest).await.unwrap();
+    run.model.facts().exit(NodeId(1), ExitStatus::Signal("SIGKILL".into()));
+    sleep(Duration::from_secs(5)).await;
+    assert!(run.model.facts().is_healthy());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nemesis_whose_store_has_not_recovered_says_that_it_ignores_holds() {
+    let mut run = Run::new(&script("", PAUSE)).await;
+    run.load.end = Time(0) + Duration::from_secs(10);
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    run.model.facts().ready_takes = LONGER_THAN_A_TEST;
+    nemesis.until(|progress| !nemesis.nemesis.hold(true) && progress.ignores_holds).await;
+}
