@@ -127,6 +127,7 @@ async fn a_replica_that_is_wrong_in_changing_ways_gets_settled_reads_after_twice
 async fn a_driver_reads_the_suspects_of_one_that_was_lost() {
     // No controller closes the lost driver's stream here, which a successor with home keys would wait for.
     let mut rig = Rig::with_tester(", home_keys = 'none'", EVENTUAL).await;
+    rig.start_recorders().await;
     rig.store.state().diverged_node = Some(NodeId(2));
     rig.load_until(|progress| progress.suspects_a_loss).await;
     let inherited = rig.ask(Poll).await.suspects;
