@@ -376,6 +376,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
         report.owed.extend(served.owed.clone());
+        report.first_failures.extend(served.first_failures.clone());
         report.shard_waits.extend(served.shard_waits.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);

@@ -63,6 +63,8 @@ pub struct DriverReport {
     pub nodes: Vec<(NodeId, Option<Time>)>,
     /// The same for each class of request and each shard that owes a success after a heal.
     pub owed: Vec<(Obligation, Option<Time>)>,
+    /// When each of those was sent a request that has failed, the first since its driver had seen it succeed.
+    pub first_failures: Vec<(Obligation, Time)>,
     /// Keys on which a driver has been trying to write without success, and since when.
     pub unserved_keys: Vec<(u64, Time)>,
     /// The same for reads and dequeues.

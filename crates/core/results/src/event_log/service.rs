@@ -38,6 +38,8 @@ pub enum ServiceEvent {
     },
     /// Writes, reads and each member owe a success from this time on.
     Sampled,
+    /// The nemesis has seen the whole store serve the load, which ends a recovery. Only a plan that limits the latency has it.
+    Serving,
     /// The nodes that the adapter now finds in some shard.
     Members {
         nodes: Nodes,

@@ -33,6 +33,8 @@ pub struct RecentSuccesses<T = Time> {
     pub nodes: BTreeMap<NodeId, Option<T>>,
     /// The same for each class of request that the plan owes, and for each shard if keys are in several.
     pub owed: BTreeMap<Obligation, Option<T>>,
+    /// For each node and class, when a request was issued that has failed: the first since the success before it.
+    pub first_failures: BTreeMap<Obligation, T>,
     /// The key that has waited longest for a write to succeed, and since when.
     pub unserved_key: Option<(u64, T)>,
     /// The same for a read or a dequeue.
@@ -59,6 +61,7 @@ impl<T> Default for RecentSuccesses<T> {
             busiest_shard: 0,
             nodes: BTreeMap::new(),
             owed: BTreeMap::new(),
+            first_failures: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
             shard_waits: BTreeMap::new(),
@@ -88,7 +91,11 @@ impl RecentSuccesses<Instant> {
     ) {
         let issued = Some(permit.granted);
         self.issued = self.issued.max(issued);
-        let (Answer::Ok(reply), false) = (answer, is_final) else { return };
+        let reply = match answer {
+            _ if is_final => return,
+            Answer::Ok(reply) => reply,
+            Answer::Failed | Answer::Unknown => return self.note_failure(classifier, permit, call),
+        };
         self.needs_new_clients &= call.is_buffered();
         let note =
             |latest: Option<&mut Option<Instant>>| latest.into_iter().for_each(|it| *it = issued.max(*it));
@@ -102,6 +109,19 @@ impl RecentSuccesses<Instant> {
                 let rank =
                     (permit.lane.shard < self.shard_writes.len()).then(|| self.rank(permit.lane.shard));
                 note(rank.map(|rank| &mut self.shard_writes[rank]));
+            }
+        });
+    }
+
+    fn note_failure(&mut self, classifier: &Classifier, Permit { lane, granted, .. }: Permit, call: &Call) {
+        classifier.each(call, None, Some(lane.node), |obligation| {
+            let success = match obligation {
+                Obligation::Node(node) => self.nodes.get(&node),
+                _ => self.owed.get(&obligation),
+            };
+            if let Some(&success) = success.filter(|&&success| success < Some(granted)) {
+                let first = self.first_failures.entry(obligation).or_insert(granted);
+                *first = if success < Some(*first) { granted.min(*first) } else { granted };
             }
         });
     }
@@ -172,6 +192,11 @@ impl RecentSuccesses<Instant> {
             busiest_shard: self.busiest_shard,
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
             owed: self.owed.iter().map(|(&obligation, latest)| (obligation, latest.map(place))).collect(),
+            first_failures: self
+                .first_failures
+                .iter()
+                .map(|(&failed, &first)| (failed, place(first)))
+                .collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
             shard_waits: self.shard_waits.iter().map(|(&shard, &since)| (shard, place(since))).collect(),

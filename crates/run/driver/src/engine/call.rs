@@ -134,7 +134,7 @@ impl Call {
         };
         let began = Instant::now();
         if is_repeatable_write {
-            context.waits.lock().write_begins(lane.node, began, || request.recorded());
+            context.waits.lock().write_begins(lane.node, key, began, || request.recorded());
         }
         let deadline = Deadline { at: began + timeout, abandonment };
         let mut client = match client {
@@ -182,7 +182,7 @@ impl Call {
             // An adapter may give up a little before the driver does.
             let has_waited = ended_at - began > timeout / 2 || deadline.abandonment.is_cancelled();
             let has_hung = answer == Answer::Unknown && has_waited;
-            context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
+            context.waits.lock().write_ended(lane.node, began, has_hung, ended_at);
         }
         let mut finish = Finish { sent, received, answer, revisions };
         let hidden = hide_success(&decoder, &mut finish.answer);

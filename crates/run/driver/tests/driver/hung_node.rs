@@ -41,6 +41,21 @@ fn the_node_holds_up_the_next_fault_and_is_probed_until_it_answers_a_write() {
     }
 }
 
+#[test]
+fn the_node_holds_up_the_next_fault_before_any_write_has_timed_out() {
+    for model in ["register", "weak-reads"] {
+        in_own_runtime(async {
+            let rig = Rig::with_limit("4s", &format!("model = '{model}'\ntimeout = '3s'")).await;
+            rig.store.state().hangs_at_writes = Some(N3);
+            rig.load_until(|progress| progress.counts.ok > 0).await;
+            sleep(Duration::from_secs(2)).await;
+            let served = rig.ask(Begin { since: Time(0) }).await.served;
+            let waited = served.as_of.unwrap().since(served.unserved_key.expect(model).1);
+            assert!(waited > Duration::from_millis(1500), "{model}: {waited:?}");
+        });
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_goes_on_to_refuse_its_writes_owes_none() {
     let rig = Rig::with_limit("4s", "").await;

@@ -139,16 +139,13 @@ impl BatchRun<'_, '_> {
         if is_disturbed || executor.finishing.is_cancelled() {
             self.occupancy.close();
         }
-        let serves = |member: &Member, healed| {
-            !is_disturbed
-                && executor.traffic.has_recovered(
-                    &member.nodes,
-                    member.shard,
-                    &executor.leaders.last_known(),
-                    healed,
-                )
-        };
-        while let Some((number, member)) = self.occupancy.take_recovered(now, serves) {
+        let (traffic, shards) = (&executor.traffic, executor.leaders.last_known());
+        self.occupancy.note_service(traffic.as_of(now), |member, healed| {
+            !is_disturbed && traffic.have_served(&member.nodes, member.shard, healed)
+        });
+        let is_settled =
+            |member: &Member, served| !is_disturbed && !traffic.has_wait_from(served, &member.nodes, &shards);
+        while let Some((number, member)) = self.occupancy.take_recovered(now, is_settled) {
             self.end(number, member, Ending::Recovered(now), false).await?;
             self.declined.clear();
         }
@@ -198,7 +195,8 @@ impl BatchRun<'_, '_> {
 
     fn bind(&self, turn: Turn, shards: &[Shard]) -> (Member, Binding) {
         let (episode, binding) = self.past.bind(&turn, shards, self.executor.cluster.now().earliest);
-        (Member { turn, episode, shard: binding.shard, nodes: binding.nodes.clone(), healed: None }, binding)
+        let (shard, nodes) = (binding.shard, binding.nodes.clone());
+        (Member { turn, episode, shard, nodes, healed: None, served: None }, binding)
     }
 
     async fn begin(&mut self, member: Member, binding: Binding) -> Result<()> {

@@ -35,12 +35,16 @@ pub(super) struct Member {
     pub nodes: Nodes,
     /// When its last step ended.
     pub healed: Option<Time>,
+    /// When its nodes were first seen to have served since then.
+    pub served: Option<Time>,
 }
 
 impl Member {
     pub fn can_share(&self, plan: &Plan) -> bool {
-        // A group that serves no client, such as one that elects the leaders, is part of every shard's episodes.
-        self.turn.is_dispensable()
+        // A recovery can be timed only while no other fault is in force. A group that serves no client, such as one that
+        // elects the leaders, is part of every shard's episodes.
+        plan.store.objectives.recovery.is_none()
+            && self.turn.is_dispensable()
             && keeps_to_its_shard(&self.turn.script)
             && self.nodes.iter().all(|node| plan.store.group_of(*node).serves)
     }
@@ -97,15 +101,22 @@ impl<'a> Occupancy<'a> {
             && (now.since(self.began) < ADMISSION_TIME || self.members.values().any(Member::is_absence))
     }
 
-    /// Removes an episode whose nodes `serve` again since its heal. The last episodes are left to the whole store's
-    /// recovery.
+    /// Notes the episodes whose nodes `serve` again since their heals, `as_of` then.
+    pub fn note_service(&mut self, as_of: Time, serve: impl Fn(&Member, Time) -> bool) {
+        for member in self.members.values_mut().filter(|member| member.served.is_none()) {
+            member.served = member.healed.filter(|&healed| serve(member, healed)).map(|_| as_of);
+        }
+    }
+
+    /// Removes an episode whose nodes have served, once each wait that had begun by then `is_settled`. The last episodes
+    /// are left to the whole store's recovery.
     pub fn take_recovered(
         &mut self,
         now: Time,
-        serve: impl Fn(&Member, Time) -> bool,
+        is_settled: impl Fn(&Member, Time) -> bool,
     ) -> Option<(usize, Member)> {
         let has_recovered = |member: &Member| {
-            member.healed.is_some_and(|healed| !member.needs_whole_store(self.plan) && serve(member, healed))
+            member.served.is_some_and(|at| !member.needs_whole_store(self.plan) && is_settled(member, at))
         };
         let (&number, _) =
             self.members.iter().find(|(_, member)| has_recovered(member) && !self.is_healed())?;

@@ -1,4 +1,4 @@
-//! Keeps the load from ending while a key is failing.
+//! Keeps the load from ending while a key, a node or a class of request is failing.
 //!
 //! The last recovery window waits only for the keys that were failing at its samples. The load may go on long after
 //! those, while that window is extended or the controller makes up for a shortfall, and may only then meet a shard that
@@ -11,15 +11,15 @@ use parking_lot::Mutex;
 use results::journal::last_quarter;
 use tokio::time::{Instant, sleep};
 
+use super::recovery_window::Keys;
 use crate::executor::Executor;
+use crate::observe::traffic::LINGER_TIME;
 
 /// A correct store that fails some requests may always have some key waiting. So after this many waits in a row, each
 /// of which the store has passed, the load may end even so.
 const MAX_WAITS: u32 = 3;
 /// For how long it may end then. The controller asks four times a second.
 const OPEN_TIME: Duration = Duration::from_secs(2);
-/// A key that has waited this long is being retried.
-const LINGER_TIME: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -52,9 +52,7 @@ impl LoadEnd {
             Gate::Open => true,
             Gate::Closed => false,
             _ if executor.machine_monitor.is_alarmed() || has_unreported_incident => false,
-            Gate::UnlessAKeyLingers => {
-                has_served() && traffic.lingering_since(LINGER_TIME, executor.cluster.now().latest).is_none()
-            }
+            Gate::UnlessAKeyLingers => has_served() && !is_anything_failing(executor),
             Gate::EvenIfAKeyLingers => has_served(),
         }
     }
@@ -78,13 +76,13 @@ impl LoadEnd {
         let mut waits = 0;
         while !executor.has_stopped_waiting() {
             let recently = Time(now().0.saturating_sub_unsigned(plan.store.ready.heal.as_nanos() as u64 / 2));
-            let has_served = traffic.has_served(plan, recently) && traffic.has_met_every_class(recently);
-            if traffic.lingering_since(LINGER_TIME, now()).is_none() && has_served {
+            if traffic.has_served(plan, recently) && !is_anything_failing(executor) {
                 (*self.gate.lock(), waits) = (Gate::UnlessAKeyLingers, 0);
                 sleep(POLL_INTERVAL).await;
             } else if waits < MAX_WAITS {
                 (*self.gate.lock(), waits) = (Gate::Closed, waits + 1);
-                executor.await_service(now()).await;
+                let since = executor.failing_since(LINGER_TIME).unwrap_or_else(now);
+                executor.await_service(since, Keys::Sampled).await;
             } else {
                 (*self.gate.lock(), waits) = (Gate::EvenIfAKeyLingers, 0);
                 // Only a later report shows that the load has not ended, and that another wait could be served.
@@ -96,4 +94,9 @@ impl LoadEnd {
         }
         self.allow();
     }
+}
+
+fn is_anything_failing(executor: &Executor) -> bool {
+    executor.traffic.lingering_since(LINGER_TIME, executor.cluster.now().latest).is_some()
+        || executor.failing_since(LINGER_TIME).is_some()
 }

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use plan::{Plan, Serves};
 use results::journal::{Nodes, names};
 use results::obligations::{Classifier, Obligation};
+use results::spans::earlier;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -36,6 +37,8 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// Maximum spans that are kept: at least 65 s of them. A fault is checked as soon as the store has recovered from it.
 const MAX_OUTSTANDING_SPANS: usize = 1 << 16;
 
+/// A request that has waited this long is being retried.
+pub(crate) const LINGER_TIME: Duration = Duration::from_millis(250);
 /// A node that has served nothing for this long may hang.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(300);
 /// After so long with reads and no write, the drivers are asked for a write.
@@ -93,6 +96,7 @@ pub(crate) struct Reports {
     nodes: BTreeMap<NodeId, Option<Time>>,
     /// The same for each class of request, and each shard.
     owed: BTreeMap<Obligation, Option<Time>>,
+    first_failures: Vec<(Obligation, Time)>,
     /// The keys that have waited longest, of the drivers that last answered, and since when.
     keys: Vec<(Unserved, Time)>,
     shard_waits: Vec<(usize, Time)>,
@@ -158,11 +162,6 @@ impl Traffic {
         self.reports.borrow().shard_count()
     }
 
-    /// Whether every class of request, and every shard, has been served `since` then.
-    pub fn has_met_every_class(&self, since: Time) -> bool {
-        self.reports.borrow().owed.values().all(|&last| is_after(last, since))
-    }
-
     /// Whether every driver has been reporting for long enough to have found the keys that are waiting.
     pub fn has_every_sample(&self) -> bool {
         let reports = self.reports.borrow();
@@ -210,16 +209,19 @@ impl Traffic {
         self.subscribe().wait_for(|reports| reports.have_answered(nodes, since)).await.ok();
     }
 
-    /// Whether these `nodes` and their `shard` have served `since` then, and no key has waited for that long in any of the
-    /// `shards` that they are in.
-    pub fn has_recovered(&self, nodes: &Nodes, shard: usize, shards: &[Shard], since: Time) -> bool {
+    /// Whether these `nodes` and their `shard` have served `since` then.
+    pub fn have_served(&self, nodes: &Nodes, shard: usize, since: Time) -> bool {
         let (reports, since) = (self.reports.borrow(), since + MARGIN);
+        reports.have_answered(nodes, since) && reports.has_written(Some(shard), since)
+    }
+
+    /// Whether a wait that had begun by that `time` goes on, in any of the `shards` that these `nodes` are in.
+    pub fn has_wait_from(&self, time: Time, nodes: &Nodes, shards: &[Shard]) -> bool {
         let is_theirs = |shard: usize| {
             shards.get(shard).is_none_or(|it| it.nodes.iter().any(|node| nodes.contains(node)))
         };
-        reports.have_answered(nodes, since)
-            && reports.has_written(Some(shard), since)
-            && !reports.shard_waits.iter().any(|&(shard, tried)| tried.0 <= since.0 && is_theirs(shard))
+        let reports = self.reports.borrow();
+        reports.shard_waits.iter().any(|&(shard, tried)| !is_after(Some(tried), time) && is_theirs(shard))
     }
 
     /// The nodes that had served a request shortly before the latest report.
@@ -231,12 +233,12 @@ impl Traffic {
 
     /// Whether the store has served a write, and a read if `plan` has any, that were sent after `since`.
     pub fn has_served(&self, plan: &Plan, since: Time) -> bool {
-        !matches!(self.unserved(plan, since, false), Some((Unserved::Writes | Unserved::Reads, _)))
+        !matches!(self.unserved(plan, since, None), Some((Unserved::Writes | Unserved::Reads, _)))
     }
 
-    /// What the store has yet to serve of the requests that were sent after `since`, and when that began to wait. If asked
-    /// `with_keys`, that includes the keys that were waiting at `since`.
-    pub fn unserved(&self, plan: &Plan, since: Time, with_keys: bool) -> Option<(Unserved, Time)> {
+    /// What the store has yet to serve of the requests that were sent after `since`, and when that began to wait. That
+    /// includes the keys that were waiting at `keys_at`, if it is given.
+    pub fn unserved(&self, plan: &Plan, since: Time, keys_at: Option<Time>) -> Option<(Unserved, Time)> {
         let reports = self.reports.borrow();
         let is_unserved = |last: Option<Time>| !is_after(last, since);
         let as_node = |obligation| if let Obligation::Node(node) = obligation { Some(node) } else { None };
@@ -251,10 +253,11 @@ impl Traffic {
             Some((Unserved::Owed(Classifier::of(&plan.workload).lack(obligation)), since))
         } else {
             // A driver that replaces another has to find the waiting keys again.
+            let keys_at = keys_at?;
             let is_sampled = |tried: Time| {
-                is_unserved(Some(tried)) || reports.resampled_at().is_some_and(|at| tried.0 <= at.0)
+                !is_after(Some(tried), keys_at) || reports.resampled_at().is_some_and(|at| tried.0 <= at.0)
             };
-            reports.keys.first().filter(|&&(_, tried)| with_keys && is_sampled(tried)).cloned()
+            reports.keys.first().filter(|&&(_, tried)| is_sampled(tried)).cloned()
         }
     }
 
@@ -277,6 +280,26 @@ impl Traffic {
         let &(_, tried) = reports.keys.first()?;
         (reports.as_of.unwrap_or(now).since(tried) > time).then_some(tried)
     }
+
+    /// Since when a node, a class or a shard of a store that was `ready` then has been asked in vain, if that is over `time`
+    /// before the latest report.
+    ///
+    /// That begins at its first failure. A request that hangs or gets an empty answer shows none, but each driver asks
+    /// for whatever has not succeeded for a quarter of the limit. While writes or reads as a whole fail, keys are waiting.
+    pub fn failing_since(&self, plan: &Plan, ready: Time, time: Duration) -> Option<Time> {
+        let (as_of, since) = {
+            let (reports, limit) = (self.reports.borrow(), plan.store.ready.heal);
+            let as_of = reports.as_of?;
+            let asked = reports.obligations(plan).map(|(obligation, success)| {
+                let failures = reports.first_failures.iter().filter(|(failed, _)| *failed == obligation);
+                let failures = failures.map(|(_, at)| *at).filter(|at| success.is_none_or(|it| it.0 < at.0));
+                failures.fold(success.map_or(as_of, |at| at + limit / 4), earlier)
+            });
+            (as_of, asked.reduce(earlier)?)
+        };
+        let since = self.last_absence().into_iter().fold(later(since, ready), later);
+        (as_of.since(since) > time && self.has_served(plan, since)).then_some(since)
+    }
 }
 
 impl Reports {
@@ -293,7 +316,7 @@ impl Reports {
         if !nodes.is_empty() {
             let reads = report.unreadable_keys.into_iter().map(|(key, at)| (Unserved::ReadOfKey(key), at));
             let writes = report.unserved_keys.into_iter().map(|(key, at)| (Unserved::Key(key), at));
-            self.shard_waits = report.shard_waits;
+            (self.shard_waits, self.first_failures) = (report.shard_waits, report.first_failures);
             self.keys = reads.chain(writes).collect();
             self.keys.sort_by_key(|(_, tried)| tried.0);
             self.nodes.retain(|known, _| nodes.iter().any(|(node, _)| node == known));
@@ -319,12 +342,18 @@ impl Reports {
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
     }
 
-    /// The nodes, classes and shards that have had no success `since` then.
-    fn unmet(&self, plan: &Plan, since: Time) -> impl Iterator<Item = Obligation> {
+    /// Each node, class and shard, with its last success.
+    fn obligations(&self, plan: &Plan) -> impl Iterator<Item = (Obligation, Option<Time>)> {
         let nodes = self.nodes.iter().filter(|_| plan.serves() == Serves::All);
-        let all = nodes.map(|(&node, last)| (Obligation::Node(node), last));
-        let all = all.chain(self.owed.iter().map(|(&obligation, last)| (obligation, last)));
-        all.filter(move |(_, last)| !is_after(**last, since)).map(|(obligation, _)| obligation)
+        let nodes = nodes.map(|(&node, &last)| (Obligation::Node(node), last));
+        nodes.chain(self.owed.iter().map(|(&obligation, &last)| (obligation, last)))
+    }
+
+    /// Those that have had no success `since` then.
+    fn unmet(&self, plan: &Plan, since: Time) -> impl Iterator<Item = Obligation> {
+        self.obligations(plan)
+            .filter(move |(_, last)| !is_after(*last, since))
+            .map(|(obligation, _)| obligation)
     }
 
     fn shard_count(&self) -> usize {

@@ -899,6 +899,56 @@ async fn a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
     assert!(!failures(&journal).is_empty() || journal.unserved.is_some());
 }
 
+/// n1 answers nothing for so many tenths of a second from 5 s on, in a load of 30 s that has no fault. Returns the number of
+/// failures, and whether the store is in doubt.
+async fn after_a_silence_between_samples(tenths: u32) -> (usize, bool) {
+    let mut run = Run::new("kinds = []").await;
+    (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(30));
+    let at = |tenth| Time(0) + Duration::from_millis(100) * tenth;
+    run.report.nodes = vec![(N1, Some(at(50)))];
+    let nemesis = run.start_nemesis().await;
+    for tenth in 0..300 {
+        let is_silent = (51..50 + tenths).contains(&tenth);
+        run.drivers.report(DriverReport {
+            nodes: vec![(N1, Some(if tenth < 50 + tenths { at(50) } else { END }))],
+            first_failures: Vec::from_iter(is_silent.then_some((Obligation::Node(N1), at(51)))),
+            as_of: Some(run.model.now().latest),
+            ..served(END, END)
+        });
+        sleep(Duration::from_millis(100)).await;
+    }
+    let journal = run.run_to_end(nemesis).await;
+    (failures(&journal).len(), journal.unserved.is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_watched_throughout_a_window_from_its_first_failure() {
+    assert_eq!(after_a_silence_between_samples(55).await, (0, false));
+    assert_eq!(after_a_silence_between_samples(65).await, (0, true));
+    assert_eq!(after_a_silence_between_samples(120).await, (1, false));
+}
+
+/// The store has served all else by 300 ms after the first heal, and a write that was sent at 200 ms is never answered.
+#[tokio::test(start_paused = true)]
+async fn the_next_fault_waits_for_a_write_that_was_sent_after_the_sample() {
+    let pause = |node| script("", &step(0, 20, &format!("pause = '{node}'")));
+    let mut run = Run::new(&(pause("n1") + &pause("n2"))).await;
+    run.plan.store.ready.heal = LIMIT;
+    let first_fault = Time(0) + Duration::from_secs(2);
+    run.plan.faults.scripts[0].start = Some(first_fault.since(Time(0)));
+    run.report.nodes = vec![(N1, Some(first_fault))];
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| facts.actions_done.len() == 2).await;
+    sleep(Duration::from_millis(200)).await;
+    let unserved_keys = vec![(7, run.model.now().latest)];
+    sleep(Duration::from_millis(100)).await;
+    let as_of = Some(run.model.now().latest);
+    run.drivers.report(DriverReport { unserved_keys, as_of, ..with_every_key_served() });
+    sleep(LIMIT).await;
+    assert_eq!(run.model.facts().victims_of(&Action::Pause).len(), 1);
+    assert_eq!(failures(&run.run_to_end(nemesis).await).len(), 1);
+}
+
 /// The drivers know of two shards, and report writes only of the first.
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_takes_no_write_after_a_fault_rules_out_a_pass() {

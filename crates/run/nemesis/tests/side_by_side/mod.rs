@@ -159,3 +159,11 @@ async fn a_hold_ends_a_long_absence_and_no_episode_begins_until_it_is_over() {
     run.assert_valid(&journal);
     assert!(journal.episodes.len() > held.episodes.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_episodes_overlap_if_each_recovery_must_be_timed() {
+    let mut run = sharded(KINDS, 45).await;
+    run.plan.store.objectives.recovery = Some(Duration::from_secs(5));
+    let journal = run.run_once().await;
+    assert!(journal.episodes.len() > 5 && journal.episodes.iter().all(|episode| !episode.joins_batch));
+}

@@ -1,14 +1,14 @@
 //! The wait for a node whose writes hang.
 //!
 //! Such a node may answer every read while the other nodes take the writes, and then no key and no service waits. So a
-//! write that times out begins a wait for its node, which any answer to a later write there ends. A refusal is an answer,
-//! since a replica may rightly refuse every write.
+//! node waits from when it is sent a write until it answers that one or a later one. A refusal is an answer, since a replica
+//! may rightly refuse every write.
 
 use adapters::Key;
 use history::{Call, NodeId};
 use tokio::time::Instant;
 
-use super::{Kind, Retry, Subject, Waits};
+use super::{Kind, Subject, Waits};
 
 impl Subject {
     /// The key is only the one that retries use.
@@ -18,33 +18,29 @@ impl Subject {
 }
 
 impl Waits {
-    /// Call it for each write of the load.
-    pub fn write_begins(&mut self, node: NodeId, now: Instant, call: impl FnOnce() -> Call) {
-        if let Some(subject) = self.hung_node(node) {
-            self.issued(subject, Retry::Directly, Some(node), now);
-            self.note_sent_call(subject, now, call);
-        }
+    /// Call it for each write of the load. A node that answers others gets no retry, so the first comes later than a key's.
+    pub fn write_begins(&mut self, node: NodeId, key: Key, now: Instant, call: impl FnOnce() -> Call) {
+        let Some(retry) = self.retry_at_hung_nodes.filter(|_| !self.is_cut_off) else { return };
+        let subject = self.hung_node(node).unwrap_or_else(|| {
+            let subject = Subject { node: Some(node), ..Subject::of(Kind::Write, key, 0) };
+            let index = self.begin(subject, retry, now);
+            self.waits[index].due = now + self.limit / 8;
+            subject
+        });
+        self.issued(subject, retry, Some(node), now);
+        self.note_sent_call(subject, now, call);
     }
 
     /// A write that `began` then has been answered or has failed at once, unless it `has_hung`.
-    pub fn write_ended(&mut self, node: NodeId, key: Key, began: Instant, has_hung: bool, now: Instant) {
-        let Some(retry) = self.retry_at_hung_nodes else { return };
+    pub fn write_ended(&mut self, node: NodeId, began: Instant, has_hung: bool, now: Instant) {
+        let waiting = self.hung_node(node);
         if !has_hung {
-            self.answered_writes.insert(node, now);
-            let released =
-                self.released.iter().find(|it| it.is_hung_node() && it.node == Some(node)).copied();
-            self.hung_node(node)
-                .or(released)
-                .into_iter()
-                .for_each(|subject| self.served(subject, began, now));
-        } else if let Some(index) = self.hung_node(node).and_then(|subject| self.position(subject)) {
-            let wait = &mut self.waits[index];
-            wait.in_flight = wait.in_flight.saturating_sub((wait.since <= began).into());
-        } else if !self.is_cut_off && self.answered_writes.get(&node).is_none_or(|&answered| answered < began)
+            let released = self.released.iter().find(|it| it.is_hung_node() && it.node == Some(node));
+            released.copied().into_iter().chain(waiting).for_each(|subject| self.served(subject, began, now));
+        } else if let Some(index) = waiting.and_then(|subject| self.position(subject))
+            && self.waits[index].since <= began
         {
-            let index =
-                self.begin(Subject { node: Some(node), ..Subject::of(Kind::Write, key, 0) }, retry, now);
-            self.waits[index].has_failed = true;
+            self.waits[index].note_answer(began, true, now);
         }
     }
 

@@ -24,7 +24,6 @@ use history::NodeId;
 use plan::{Plan, Serves};
 use record::Answer;
 use results::obligations::Classifier;
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use self::controls::ControlCounts;
@@ -41,7 +40,7 @@ pub const CAPACITY: usize = 32;
 const SILENCE: Duration = Duration::from_millis(250);
 /// The minimum interval between two retries of one key.
 const KEY_GAP: Duration = Duration::from_millis(100);
-/// A correct store refuses a request now and then, so one that is not retried lags only after so many in a row.
+/// A correct store refuses a request now and then, so one that is not retried is persistent only after so many in a row.
 const MIN_REFUSALS: u32 = 3;
 
 /// A part of a group that one shard holds. The workload numbers them. A single key has only part 0.
@@ -118,10 +117,6 @@ pub struct Waits {
     served_kinds: Vec<&'static str>,
     /// `None` unless the store has several nodes, each of which serves.
     retry_at_hung_nodes: Option<Retry>,
-    /// When each node last answered a write.
-    answered_writes: FxHashMap<NodeId, Instant>,
-    /// How many writes that are not retried were refused in a row, by their part, in whichever groups, and when the last was.
-    refusals_in_a_row: FxHashMap<Part, (u32, Instant)>,
 }
 
 struct Wait {
@@ -139,8 +134,8 @@ struct Wait {
     has_failed: bool,
     /// Since when the subject has been retried, or has been refused [`MIN_REFUSALS`] times.
     persistent_since: Option<Instant>,
-    /// Whether the same part has been refused that often in all groups together.
-    is_widely_refused: bool,
+    /// Whether it is a write that is not retried, and its part has taken none in any group since it was refused.
+    is_part_refused: bool,
     stretch: Stretch,
     /// Up to when the wait has been reported.
     reported: Option<Instant>,
@@ -164,13 +159,24 @@ impl Wait {
     }
 
     fn is_lagging(&self, now: Instant) -> bool {
-        self.persistent_since.is_some() || self.is_widely_refused || self.is_hanging(now)
+        self.persistent_since.is_some() || self.is_part_refused || self.is_hanging(now)
     }
 
     /// Call it after each request and each failure.
     fn note_persistence(&mut self, now: Instant) {
         if self.attempts >= MIN_REFUSALS && self.has_failed {
             self.persistent_since.get_or_insert(now);
+        }
+    }
+
+    /// A request that was `issued` then has ended, and was not served.
+    fn note_answer(&mut self, issued: Instant, has_failed: bool, now: Instant) {
+        (self.in_flight, self.last_asked) = (self.in_flight.saturating_sub(1), now);
+        self.stretch.note_end(issued);
+        if has_failed {
+            self.has_failed = true;
+            self.note_persistence(now);
+            self.due = if self.first_retry.is_none() { now } else { self.due };
         }
     }
 
@@ -215,15 +221,13 @@ impl Waits {
                         .map_or_else(|| Retries::of(&plan.workload).of_writes(), |_| Retry::Directly)
                 },
             ),
-            answered_writes: FxHashMap::default(),
-            refusals_in_a_row: FxHashMap::default(),
         }
     }
 
     /// Call it for each request. It begins a wait if there is room in the sample.
     pub fn issued(&mut self, subject: Subject, retry: Retry, to: Option<NodeId>, now: Instant) {
         let index = self.position(subject).or_else(|| {
-            let sampled = self.waits.iter().filter(|wait| wait.subject.kind == subject.kind).count();
+            let sampled = self.of_keys(subject.kind).count();
             (sampled < self.room(subject) || subject.key.is_none()).then(|| self.begin(subject, retry, now))
         });
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
@@ -245,14 +249,8 @@ impl Waits {
         let Some(index) = self.position(subject).filter(|&index| self.waits[index].since <= issued) else {
             return;
         };
-        let wait = &mut self.waits[index];
-        (wait.in_flight, wait.last_asked) = (wait.in_flight.saturating_sub(1), now);
-        wait.stretch.note_end(issued);
-        if outcome == Outcome::Failed {
-            wait.has_failed = true;
-            wait.note_persistence(now);
-            wait.due = if wait.first_retry.is_none() { now } else { wait.due };
-        } else if !wait.has_failed {
+        self.waits[index].note_answer(issued, outcome == Outcome::Failed, now);
+        if !self.waits[index].has_failed {
             self.end(index, State::Served, now);
         }
     }
@@ -260,19 +258,14 @@ impl Waits {
     /// Makes `subject` wait from `now`, even if its request was not sampled or got an answer.
     pub fn refused(&mut self, subject: Subject, retry: Retry, now: Instant) {
         let index = self.position(subject).or_else(|| {
-            let failing = self.waits.iter().filter(|it| it.subject.kind == subject.kind && it.has_failed);
+            let failing = self.of_keys(subject.kind).filter(|it| it.has_failed);
             (failing.count() < self.room(subject)).then(|| self.begin(subject, retry, now))
         });
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
         (wait.has_failed, wait.last_asked, wait.attempts) = (true, now, wait.attempts.max(1));
         wait.note_persistence(now);
         wait.due = wait.due.min(now + KEY_GAP);
-        if retry == Retry::Never && subject.kind == Kind::Write {
-            let (refusals, last) = self.refusals_in_a_row.entry(subject.part).or_insert((0, now));
-            *refusals = if now - *last > self.limit / 4 { 1 } else { refusals.saturating_add(1) };
-            *last = now;
-            wait.is_widely_refused = *refusals >= MIN_REFUSALS;
-        }
+        wait.is_part_refused = retry == Retry::Never && subject.kind == Kind::Write;
     }
 
     /// As [`refused`](Self::refused), for a request that was not [issued](Self::issued) for this subject.
@@ -284,8 +277,9 @@ impl Waits {
 
     /// Ends the wait, if it began by the time at which a request that has succeeded was `issued`.
     pub fn served(&mut self, subject: Subject, issued: Instant, now: Instant) {
-        if subject.kind == Kind::Write && !self.refusals_in_a_row.is_empty() {
-            self.refusals_in_a_row.remove(&subject.part);
+        if subject.kind == Kind::Write {
+            let of_part = self.waits.iter_mut().filter(|wait| wait.subject.part == subject.part);
+            of_part.for_each(|wait| wait.is_part_refused = false);
         }
         if let Some(index) = self.released.iter().position(|&released| released == subject) {
             self.released.remove(index);
@@ -374,6 +368,11 @@ impl Waits {
         self.release(now, |wait| matches!(wait.subject.kind, Kind::Write | Kind::Read));
     }
 
+    /// The waits of nodes take no room in the sample.
+    fn of_keys(&self, kind: Kind) -> impl Iterator<Item = &Wait> {
+        self.waits.iter().filter(move |wait| wait.subject.kind == kind && !wait.subject.is_hung_node())
+    }
+
     fn room(&self, subject: Subject) -> usize {
         if self.is_cut_off && matches!(subject.kind, Kind::Write | Kind::Read) { 0 } else { CAPACITY }
     }
@@ -396,7 +395,7 @@ impl Waits {
             attempts: 0,
             has_failed: false,
             persistent_since: (retry != Retry::Never).then_some(now),
-            is_widely_refused: false,
+            is_part_refused: false,
             stretch: Stretch::since(now),
             reported: None,
         });

@@ -178,13 +178,12 @@ fn the_wait_of_a_node_reports_the_classes_of_the_writes_that_still_hang() {
     let (mut script, node) = (Script::new(), history::NodeId(1));
     script.waits.retry_at_hung_nodes = Some(Retry::Directly);
     script.waits.set_probing(true, script.start);
-    script.waits.write_ended(node, Key(7), script.start, true, script.start);
     script.run(5000, |waits, tick, now| {
         if tick % 1000 == 0 {
-            waits.write_begins(node, now, || Call::Delete);
+            waits.write_begins(node, Key(7), now, || Call::Delete);
         }
     });
-    script.waits.write_ended(node, Key(7), script.at(5000), false, script.at(5000));
+    script.waits.write_ended(node, script.at(5000), false, script.at(5000));
     let report = script.waits.take_reports().pop().unwrap();
     let named = (report.failures_by_class.iter())
         .map(|(class, it)| (script.waits.classifier.kind_of(*class).unwrap(), it.attempts));
@@ -217,22 +216,39 @@ fn a_part_that_is_not_retried_waits_only_while_it_keeps_being_refused() {
         script.waits.answered_with_refusal(write(7, 1), Retry::Never, script.at(script.now));
         script.oldest(Kind::Write).map(|(_, since)| since)
     });
-    assert_eq!(waiting, [None, None, Some(1), Some(1), None, None, Some(7801)]);
+    assert_eq!(waiting, [1, 1, 1, 1, 7801, 7801, 7801].map(Some));
     assert_eq!(script.reports(), [(State::Unserved, 1, 5701), (State::Released, 1, 5701)]);
     script.waits.served(write(7, 1), script.at(7830), script.at(7830));
     assert_eq!((script.oldest(Kind::Write), script.reports()), (None, vec![(State::Served, 7830, 7830)]));
 }
 
 #[test]
-fn a_part_that_is_refused_once_in_each_of_several_groups_lags() {
+fn a_refused_part_lags_until_it_takes_a_write_in_any_group() {
     let mut script = Script::new();
+    let now = script.at(script.now);
     let refuse = |script: &mut Script, group| {
-        script.waits.answered_with_refusal(write(group, 1), Retry::Never, script.at(script.now));
-        script.oldest(Kind::Write).is_some()
+        script.waits.answered_with_refusal(write(group, 1), Retry::Never, now);
+        script.waits.oldest(Kind::Write, now).map(|(key, _)| key)
     };
-    assert_eq!([1, 2].map(|group| refuse(&mut script, group)), [false; 2]);
-    script.waits.served(write(9, 1), script.at(script.now), script.at(script.now));
-    assert_eq!([3, 4, 5].map(|group| refuse(&mut script, group)), [false, false, true]);
+    assert_eq!([1, 2].map(|group| refuse(&mut script, group)), [Some(Key(1)); 2]);
+    script.waits.served(write(9, 2), now, now);
+    assert!(script.oldest(Kind::Write).is_some(), "that was another part");
+    script.waits.served(write(9, 1), now, now);
+    assert!(script.oldest(Kind::Write).is_none());
+    assert_eq!(refuse(&mut script, 3), Some(Key(3)));
+}
+
+#[test]
+fn a_node_waits_from_when_it_is_sent_a_write_until_it_answers_that_or_a_later_one() {
+    let (mut script, node) = (Script::new(), history::NodeId(1));
+    script.waits.retry_at_hung_nodes = Some(Retry::Directly);
+    let [earlier, first, second, now] = [1, 2, 3, 4].map(|millis| script.at(millis));
+    script.waits.write_begins(node, Key(7), first, || Call::Delete);
+    script.waits.write_begins(node, Key(8), second, || Call::Delete);
+    script.waits.write_ended(node, earlier, false, now);
+    assert_eq!(script.waits.oldest(Kind::Write, now), Some((Key(7), first)));
+    script.waits.write_ended(node, second, false, now);
+    assert_eq!(script.waits.oldest(Kind::Write, now), None);
 }
 
 /// A lane that hangs gets only probes, which may be further apart than a quarter of the limit.

@@ -89,7 +89,7 @@ fn every_node_and_every_key_must_be_served() {
     };
     let unserved = |workload, report| {
         hearing([read(9), write(9), report, DriverReport::default()])
-            .unserved(&plan(workload), at(5), true)
+            .unserved(&plan(workload), at(5), Some(at(5)))
             .map(|it| it.0)
     };
     assert_eq!(unserved("", report(6, 6)), None);
@@ -108,4 +108,28 @@ fn a_write_is_asked_for_once_the_store_has_answered_only_reads() {
     assert_eq!(wanted(vec![read(6), write(4)]), [Obligation::Writes]);
     assert_eq!(wanted(vec![read(4), write(4)]), []);
     assert_eq!(wanted(vec![read(6), write(6)]), []);
+}
+
+#[test]
+fn a_class_or_a_node_fails_from_its_first_failure_or_from_when_it_must_have_been_asked() {
+    let (delete, n2) = (Obligation::Class(history::Class::Operation(3)), Obligation::Node(NodeId(1)));
+    let failing = |[deleted, answered]: [u64; 2], failures: &[(Obligation, u64)], last_stall: Option<u64>| {
+        let report = DriverReport {
+            nodes: vec![(NodeId(1), Some(at(answered)))],
+            owed: vec![(delete, Some(at(deleted)))],
+            first_failures: failures.iter().map(|&(failed, second)| (failed, at(second))).collect(),
+            last_stall: last_stall.map(at),
+            as_of: Some(at(20)),
+            ..DriverReport::default()
+        };
+        let since =
+            hearing([read(20), write(20), report]).failing_since(&plan(""), at(1), Duration::from_secs(1));
+        since.map(|since| since.since(Time(0)).as_millis())
+    };
+    assert_eq!(failing([17, 20], &[], None), None, "the load draws few deletes");
+    assert_eq!(failing([17, 20], &[(delete, 16)], None), None, "another driver's has succeeded since");
+    assert_eq!(failing([17, 20], &[(delete, 16), (delete, 18)], None), Some(18_000));
+    assert_eq!(failing([20, 17], &[(n2, 18)], None), Some(18_000));
+    assert_eq!(failing([10, 20], &[], None), Some(12_500));
+    assert_eq!(failing([10, 20], &[], Some(15)), Some(15_000));
 }
