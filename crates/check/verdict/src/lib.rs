@@ -40,7 +40,9 @@ pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
     ServiceAnswers, Wait, Writes,
 };
-pub use availability::{Availability, Latencies, LiveQuestions, abandoned_writes, availability};
+pub use availability::{
+    Availability, Latencies, LiveQuestions, abandoned_writes, availability, load_owed_to_latency, slew_at,
+};
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::failed_check;
 pub use circumstances::Circumstances;

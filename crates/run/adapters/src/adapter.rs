@@ -68,6 +68,11 @@ pub trait Adapter: Send + Sync {
         false
     }
 
+    /// Whether a process of the adapter's own has yet to answer anything, so that no request can have reached the store.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     /// Whether a process of the adapter's own has been found stopped since the last call, which delays replies too.
     fn take_stop(&self) -> bool {
         false

@@ -68,6 +68,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.renew();
     }
 
+    fn is_starting(&self) -> bool {
+        self.inner.is_starting()
+    }
+
     fn take_stop(&self) -> bool {
         self.inner.take_stop()
     }

@@ -167,6 +167,7 @@ impl Run {
 
     pub(crate) async fn reporting_restarts<T>(&self, reads: impl Future<Output = Result<T>>) -> Result<T> {
         let reads_began = self.stamp().await?;
+        let slew = verdict::slew_at(&self.facts_without_events().await?, reads_began);
         let report = async {
             let mut stalls = 0;
             loop {
@@ -175,7 +176,7 @@ impl Run {
                 stalls += u64::from(exits.is_err() || asked.elapsed() > LONGEST_PROMPT_ANSWER);
                 // With no report the reads wait, and are given up in time.
                 if let Ok(((nemesis, starts), _)) = exits {
-                    let report = driver::Disturbances { reads_began, nemesis, starts: starts + stalls };
+                    let report = driver::Disturbances { reads_began, nemesis, starts: starts + stalls, slew };
                     self.roles.poll(RoleKind::Driver, &report, REPORT_TIMEOUT).await;
                 }
                 sleep(REPORT_INTERVAL).await;

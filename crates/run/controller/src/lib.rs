@@ -53,6 +53,7 @@ mod shares;
 mod simulation;
 mod standby;
 mod startup;
+mod starved_probes;
 mod status;
 mod submission;
 mod supervisor;

@@ -92,6 +92,7 @@ impl Run {
         let (mut driven, mut first_due) = (time.stopwatch(), None);
         let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let (mut paced, mut failed, mut last_burst) = (None, None, start);
+        let mut for_probes = Duration::ZERO;
         let mut undelivered = driver::Undelivered { oldest: None };
         let mut retired_queues = driver::RetiredQueues::default();
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
@@ -103,7 +104,7 @@ impl Run {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
             let uncounted = self.uncounted();
-            let extension = self.idle_time() + uncounted.min(plan.tester.max_extension);
+            let extension = self.idle_time() + (uncounted + for_probes).min(plan.tester.max_extension);
             let end = start + plan.workload.duration + extension;
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
@@ -162,7 +163,15 @@ impl Run {
                     .await
                 && self.has_no_further_incident(uncounted).await
             {
-                return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
+                let left = plan.tester.max_extension.saturating_sub(uncounted + for_probes);
+                let more = self.time_for_starved_probes(Interval { from: start, until: now }, left).await;
+                if more.is_zero() {
+                    return self
+                        .update_state(|state| state.load = Some(Load { start, end: Some(now) }))
+                        .await;
+                }
+                for_probes += now.since(end + suspended_for) + more;
+                continue;
             }
             ensure!(
                 !is_overdue || !self.has_no_further_incident(uncounted).await,

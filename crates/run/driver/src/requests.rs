@@ -145,6 +145,8 @@ pub struct Disturbances {
     /// The number of the nemesis, and how often it has started nodes or seen one exit.
     pub nemesis: u32,
     pub starts: u64,
+    /// By what percentage a clock that had run fast runs slow, and for how long from `reads_began`.
+    pub slew: (u32, Duration),
 }
 
 /// Stops, closes its consumers, and waits until no request that timed out is still being sent. The reply is

@@ -2,6 +2,10 @@
 //!
 //! A lag of the tester only adds to a latency, and may hide that the store was slow too. So a pass needs all the probes to
 //! meet the limit, those that a lag delayed or kept from being sent included. Blame needs the probes that no lag touched.
+//!
+//! Probes are left out only by when they were due, and never by how they fared, so that the rest are a fair sample. That goes
+//! for each recovery, and for the time in which a machine was starved. A store that met the limit even so has earned its pass.
+//! Any other is judged on the calm time alone, and the load [goes on](load_owed_to_latency) to make up for the rest.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,17 +13,20 @@ use std::time::Duration;
 use history::{Interval, Time, thousands};
 use results::event_log::{HealthEvent, LatencyEvent, ProbeOutcome, Probes, RunEvent, ServiceEvent};
 use results::journal::Nodes;
+use results::starvation::Starvation;
 use results::{StoreFailure, StoreFailureKind};
 use serde::{Deserialize, Serialize};
 
 use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::slews::{slewed_intervals, slews_first_parts};
 use crate::attribution::{Effect, Excuse};
-use crate::{Facts, Reason, coverage};
+use crate::{Facts, Load, Reason, coverage};
 use results::spans::{Spans, length, overlap};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
+/// A moment's starvation may cost a store an election.
+const MIN_AFTERMATH: Duration = Duration::from_secs(2);
 
 /// Operations by whether they succeeded within `store.objectives.latency`. Those that were refused in time are left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
@@ -46,36 +53,86 @@ impl std::ops::AddAssign for Latencies {
 /// What a segment that a harm has ended adds to the run's sample.
 pub(crate) fn latency_sample(facts: &Facts) -> Latencies {
     let limit = facts.plan.store.objectives.latency.filter(|_| facts.harm.is_some());
-    limit.map(|limit| Periods::of(facts, limit)).map(|it| it.sample(facts, &it.measured)).unwrap_or_default()
+    limit.map(|limit| Periods::judged(facts, limit).measured_sample(facts)).unwrap_or_default()
+}
+
+/// For how long a load that has lasted until its end in `facts` should go on, to make again the probes of starved time.
+pub fn load_owed_to_latency(facts: &Facts) -> Duration {
+    let (Some(limit), Some(Load { start, end: Some(until) })) =
+        (facts.plan.store.objectives.latency, facts.load)
+    else {
+        return Duration::ZERO;
+    };
+    let (load, objective, whole) =
+        (Interval { from: start, until }, Objective::of(facts), Periods::of(facts, limit));
+    let calm_time = length(load) - whole.starved.length_within(load);
+    let is_undecided = !objective.is_passed_by(whole.measured_sample(facts))
+        && objective.is_met_by(whole.calm(facts).measured_sample(facts));
+    if is_undecided { facts.plan.workload.duration.saturating_sub(calm_time) } else { Duration::ZERO }
+}
+
+/// What `store.objectives` asks of one segment's sample.
+struct Objective {
+    /// The share that may be slow.
+    allowed: f64,
+    needed: u64,
+    owes_sample: bool,
+    of_earlier_segments: Latencies,
+}
+
+impl Objective {
+    fn of(facts: &Facts) -> Objective {
+        let allowed = (100.0 - facts.plan.store.objectives.percentile) / 100.0;
+        let mut of_earlier_segments = Latencies::default();
+        facts.earlier.iter().for_each(|segment| of_earlier_segments += segment.report.latencies);
+        let owes_sample = facts.harm.is_none() && facts.plan.store.objectives.require_sample;
+        Objective { allowed, needed: (MIN_TAIL / allowed).round() as u64, owes_sample, of_earlier_segments }
+    }
+
+    /// A small sample may have as many slow operations as a whole one could.
+    fn is_met_by(&self, sample: Latencies) -> bool {
+        (sample.over + sample.unknown) as f64 <= self.allowed * sample.total().max(self.needed) as f64
+    }
+
+    /// The run's segments together owe a whole sample.
+    fn is_passed_by(&self, sample: Latencies) -> bool {
+        let mut of_the_run = sample;
+        of_the_run += self.of_earlier_segments;
+        let has_sample =
+            sample.total() >= self.needed || of_the_run.total() >= self.needed && self.is_met_by(of_the_run);
+        self.is_met_by(sample) && (has_sample || !self.owes_sample)
+    }
 }
 
 pub(super) fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration) -> Shortfall {
     if let Some(conclusion) = earlier_conclusion(facts) {
         return conclusion;
     }
-    let periods = Periods::of(facts, limit);
+    let periods = Periods::judged(facts, limit);
     let [all, unlagged] = [&periods.measured, &periods.unlagged].map(|when| periods.sample(facts, when));
-    let percentile = facts.plan.store.objectives.percentile;
-    let allowed = (100.0 - percentile) / 100.0;
-    let needed = (MIN_TAIL / allowed).round() as u64;
-    // The run's segments together owe a whole sample. An earlier one may have as many slow operations as that sample could.
-    let is_met = |it: Latencies| (it.over + it.unknown) as f64 <= allowed * it.total().max(needed) as f64;
-    let owes_sample = facts.harm.is_none() && facts.plan.store.objectives.require_sample;
-    let mut of_the_run = all;
-    facts.earlier.iter().for_each(|segment| of_the_run += segment.report.latencies);
-    let has_sample = all.total() >= needed || of_the_run.total() >= needed && is_met(of_the_run);
-    if is_met(all) && (has_sample || !owes_sample) {
+    let (percentile, asked) = (facts.plan.store.objectives.percentile, Objective::of(facts));
+    let Objective { allowed, needed, owes_sample, .. } = asked;
+    if asked.is_passed_by(all) {
         return None;
     }
 
     // Too few unlagged operations still show a miss, if it would be one even had all the others been quick.
-    let sample = if unlagged.total() >= needed && !is_met(unlagged) { unlagged } else { all };
+    let sample = if unlagged.total() >= needed && !asked.is_met_by(unlagged) { unlagged } else { all };
     let excess = unlagged.over as f64 / sample.total().max(needed) as f64 - allowed;
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
     let of_all = format!("of {} operations with no fault in force", thousands(sample.total()));
     if excess <= 0.0 && sample.total() < needed && owes_sample {
+        let advice = match periods.with_starved_time {
+            Some(whole) => format!(
+                "and {} of {} were slower or got no answer if the time counts in which a machine was short of CPU time. \
+                 Use a calmer host, or raise tester.max_extension",
+                thousands(whole.over + whole.unknown),
+                thousands(whole.total())
+            ),
+            None => "so raise faults.quiet or workload.duration".to_owned(),
+        };
         return Some(Err(Reason::shortfall(format!(
-            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
+            "{objective}, which a sample {of_all} can't show; it takes {}, {advice}",
             thousands(needed)
         ))));
     }
@@ -118,24 +175,43 @@ fn earlier_conclusion(facts: &Facts) -> Option<Shortfall> {
 
 /// The times that decide how a probe counts, by when it was due.
 struct Periods {
-    /// A probe that was due then had its whole limit with no fault in force.
+    /// A probe that was due then had its whole limit with no fault in force, in a store that had recovered.
     measured: Spans,
     /// The parts of those in which it also met no lag of the tester.
     unlagged: Spans,
     /// A probe that was due then may have met a lag.
     lagged: Spans,
-    /// From the end of each recovery until the store must have recovered.
+    /// A probe that was due then may have met a starved machine, or a store that was getting over that.
+    starved: Spans,
+    /// If some of that time has been left out, the sample with it.
+    with_starved_time: Option<Latencies>,
+    /// From when the store was ready after each heal until it must have recovered.
     after_recoveries: Spans,
+    /// Whether the run's version logged the ends of recoveries. Before that, only slow probes were left out of them.
+    knows_recoveries: bool,
     slewed: Spans,
 }
 
 impl Periods {
+    /// The whole load if the store met its limit in that, and otherwise only the calm time.
+    fn judged(facts: &Facts, limit: Duration) -> Periods {
+        let whole = Periods::of(facts, limit);
+        if Objective::of(facts).is_met_by(whole.measured_sample(facts)) { whole } else { whole.calm(facts) }
+    }
+
+    fn calm(self, facts: &Facts) -> Periods {
+        let measured = without(&self.measured, &self.starved);
+        let with_starved_time = (measured != self.measured).then(|| self.measured_sample(facts));
+        Periods { measured, with_starved_time, ..self }
+    }
+
     fn of(facts: &Facts, limit: Duration) -> Periods {
         let fault_free = without_crashes(facts, &coverage::questions(facts).fault_free);
-        let unslewed = slews_first_parts(facts).collect::<Spans>().gaps_after(Duration::ZERO);
-        let measured = fault_free.iter().flat_map(|&interval| unslewed.within(interval));
+        let recoveries = recoveries(facts);
+        let left_out = slews_first_parts(facts).chain(recoveries.iter().flatten().copied());
+        let measured = Vec::from(without(&fault_free.iter().copied().collect(), &left_out.collect()));
         let measured = Spans::from_iter(
-            measured
+            (measured.into_iter())
                 .filter(|it| length(*it) > limit)
                 .map(|it| Interval { until: before(it.until, limit), ..it }),
         );
@@ -145,15 +221,23 @@ impl Periods {
             from: before(lag.from, limit + limit / 2),
             until: lag.until + limit / 2,
         };
-        let lagged: Spans = lags.map(|it| it.during).chain(relay_lags(facts)).map(widen).collect();
-        let prompt = lagged.gaps_after(Duration::ZERO);
+        let starved = Vec::from_iter(starved_times(facts).map(widen));
+        let lags = lags.map(|it| it.during).chain(relay_lags(facts)).map(widen);
+        let lagged: Spans = lags.chain(starved.iter().copied()).collect();
         Periods {
-            unlagged: Vec::from(measured.clone()).into_iter().flat_map(|it| prompt.within(it)).collect(),
+            unlagged: without(&measured, &lagged),
             measured,
             lagged,
+            starved: starved.into_iter().collect(),
+            with_starved_time: None,
+            knows_recoveries: recoveries.is_some(),
             after_recoveries: after_recoveries(facts, &fault_free),
             slewed: slewed_intervals(facts),
         }
+    }
+
+    fn measured_sample(&self, facts: &Facts) -> Latencies {
+        self.sample(facts, &self.measured)
     }
 
     /// The probes that were due `when`. If several shared each request, the counts are scaled down to the requests.
@@ -181,16 +265,17 @@ impl Periods {
     fn count(&self, probes: &Probes, interval: Interval) -> Latencies {
         let all = |interval| u64::from(probes.count_within(interval));
         let among = |spans: &Spans, interval| spans.within(interval).map(all).sum::<u64>();
+        let in_doubt = |owed| if self.knows_recoveries { all(interval) - all(owed) } else { 0 };
         match probes.outcome {
             ProbeOutcome::Prompt { .. } => Latencies { within: all(interval), ..Latencies::default() },
             ProbeOutcome::Slow { last_served, is_borderline } => {
                 let owed = self.once_recovered(interval, probes.due, last_served);
                 let within = if is_borderline { among(&self.slewed, owed) } else { 0 };
-                Latencies { within, over: all(owed) - within, unknown: 0 }
+                Latencies { within, over: all(owed) - within, unknown: in_doubt(owed) }
             }
             ProbeOutcome::Unanswered { last_served } => {
-                let unknown = all(self.once_recovered(interval, probes.due, last_served));
-                Latencies { unknown, ..Latencies::default() }
+                let owed = self.once_recovered(interval, probes.due, last_served);
+                Latencies { unknown: all(owed) + in_doubt(owed), ..Latencies::default() }
             }
             ProbeOutcome::Unsent => {
                 Latencies { unknown: among(&self.lagged, interval), ..Latencies::default() }
@@ -198,8 +283,8 @@ impl Periods {
         }
     }
 
-    /// A store may say that it is ready before every node answers. So the wait for a node's first answer after a recovery
-    /// is left to the limits on recovery. This is the rest of the `interval`.
+    /// One driver may still have a connection that a fault has broken. So its wait for a node's first answer after a
+    /// recovery can't blame the store. This is the rest of the `interval`.
     fn once_recovered(&self, interval: Interval, due: Interval, last_served: Option<Time>) -> Interval {
         let recoveries = self.after_recoveries.touching(overlap(due, interval).unwrap_or(due)).iter();
         let mut unanswered = recoveries.filter(|it| last_served.is_none_or(|at| at.0 < it.from.0));
@@ -208,6 +293,38 @@ impl Periods {
             .map_or(interval.from.0, |it| it.until.0.clamp(interval.from.0, interval.until.0));
         Interval { from: Time(from), ..interval }
     }
+}
+
+fn without(spans: &Spans, left_out: &Spans) -> Spans {
+    let kept = left_out.gaps_after(Duration::ZERO);
+    Vec::from(spans.clone()).into_iter().flat_map(|span| kept.within(span)).collect()
+}
+
+/// When a machine was starved, each time with as long again for the store to get over that, up to `ready.heal`.
+fn starved_times(facts: &Facts) -> impl Iterator<Item = Interval> {
+    let (spans, limit) = (Starvation::of(&facts.log).anywhere().clone(), facts.plan.store.ready.heal);
+    let aftermath = move |span: Interval| length(span).max(MIN_AFTERMATH).min(limit);
+    Vec::from(spans).into_iter().map(move |span| Interval { until: span.until + aftermath(span), ..span })
+}
+
+/// From each heal until the whole store was seen to serve, or else must have. A store may say that it is ready before that.
+/// `None` for a run that logged no such time.
+fn recoveries(facts: &Facts) -> Option<Vec<Interval>> {
+    let served = times_of(facts, ServiceEvent::Serving);
+    let recovery = |healed: i64| {
+        let due = Time(healed) + time_to_recover(facts);
+        Interval { from: Time(healed), until: served.range(healed..due.0).next().map_or(due, |&at| Time(at)) }
+    };
+    (!served.is_empty()).then(|| times_of(facts, ServiceEvent::Healed).into_iter().map(recovery).collect())
+}
+
+fn times_of(facts: &Facts, event: ServiceEvent) -> BTreeSet<i64> {
+    let event = RunEvent::Service(event);
+    facts.log.iter().filter(|logged| logged.event == event).map(|logged| logged.during.until.0).collect()
+}
+
+fn time_to_recover(facts: &Facts) -> Duration {
+    facts.plan.store.objectives.recovery.unwrap_or(facts.plan.store.ready.heal)
 }
 
 /// A crash is reported as such, and the recovery from it is no second failure.
@@ -220,10 +337,7 @@ fn without_crashes(facts: &Facts, intervals: &[Interval]) -> Vec<Interval> {
 
 /// The beginning of each `fault_free` interval that follows a recovery, until the store must have recovered.
 fn after_recoveries(facts: &Facts, fault_free: &[Interval]) -> Spans {
-    let store = &facts.plan.store;
-    let allowed = store.objectives.recovery.unwrap_or(store.ready.heal);
-    let heals = facts.log.iter().filter(|logged| logged.event == RunEvent::Service(ServiceEvent::Healed));
-    let heals = BTreeSet::from_iter(heals.map(|logged| logged.during.until.0));
+    let (allowed, heals) = (time_to_recover(facts), times_of(facts, ServiceEvent::Healed));
     let mut disturbed = facts.load.map_or(i64::MAX, |load| load.start.0);
     let beginnings = fault_free.iter().filter_map(|&Interval { from, until }| {
         let since = Some(std::mem::replace(&mut disturbed, until.0)).filter(|since| *since < from.0)?;

@@ -34,13 +34,14 @@ use results::obligations::ShardWrites;
 
 use self::floor::Requirement;
 use self::keys::KeyWaits;
-pub use self::latency::Latencies;
 pub(crate) use self::latency::latency_sample;
+pub use self::latency::{Latencies, load_owed_to_latency};
 use self::limit::{Answer, Doubt, Limit};
 pub use self::live::LiveQuestions;
 pub(crate) use self::objectives::objectives;
 use self::services::Services;
 use self::silence::{Silence, What};
+pub use self::slews::slew_at;
 use self::windows::{End, Owes, Window, Windows};
 use crate::{Facts, Obligation, Reason, ServiceAnswers, Wait, known};
 pub(crate) use results::spans::Spans;
@@ -123,7 +124,7 @@ fn judge_windows(
         services: Services::new(facts, &windows, answers),
         limit: Limit::new(facts, sending, keys.served()),
         has_served: false,
-        has_findings: false,
+        found_in: Vec::new(),
         accounted_for: Vec::new(),
         missed_in: Vec::new(),
         not_awaited: Vec::new(),
@@ -144,8 +145,8 @@ struct Judge<'a> {
     limit: Limit<'a>,
     /// Whether the whole store has served in some window so far.
     has_served: bool,
-    /// Whether any window has a limit that was not met. The nemesis may not have waited for the shards then.
-    has_findings: bool,
+    /// When each window began that has a limit which was not met. The nemesis may not have waited for the shards in it.
+    found_in: Vec<Time>,
     /// When each window began that the whole store served in, or that has a finding.
     accounted_for: Vec<Time>,
     /// When each window began that has a miss.
@@ -165,7 +166,8 @@ impl Judge<'_> {
         let (mut first, mut rest) = (waits.next().unwrap_or_default(), Vec::from_iter(waits.flatten()));
         // The load may end at any time once the store has served in its last window.
         rest.iter_mut().for_each(|silence| silence.holds_window &= window.end != End::Run);
-        let (has_load, overdue) = (!first.is_empty(), &self.limit.overdue_nodes(&first));
+        let overdue = &(&self.limit.overdue_nodes(&first) | &self.limit.overdue_nodes(&rest));
+        let has_load = !first.is_empty();
         for key in keys {
             let is_sampled = window.ready.is_some_and(|ready| key.during.from.since(ready) <= SAMPLE_TIME);
             if is_sampled { &mut first } else { &mut rest }.push(key);
@@ -193,7 +195,7 @@ impl Judge<'_> {
             self.missed_in.push(window.during.from);
         }
         let has_finding = self.report_gravest(&judged);
-        self.has_findings |= has_finding;
+        self.found_in.extend(has_finding.then_some(window.during.from));
         if has_finding || has_served && window.owes == Owes::Everything {
             self.accounted_for.push(window.during.from);
         }
@@ -301,7 +303,9 @@ impl Judge<'_> {
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));
             let why = match next.filter(|at| at.0 <= until.0) {
                 None => wording::unconfirmed,
-                Some(&from) if !self.has_findings && shards.are_missing(Interval { from, until }) => {
+                Some(&from)
+                    if !self.found_in.contains(&from) && shards.are_missing(Interval { from, until }) =>
+                {
                     wording::unwritten_shards
                 }
                 Some(_) => return None,

@@ -30,6 +30,14 @@ pub(super) fn slewed_intervals(facts: &Facts) -> Spans {
     gentle.map(|(during, ..)| during).collect()
 }
 
+/// By what percentage the slowest clock runs slow from this `time` on, and for how long some clock does.
+pub fn slew_at(facts: &Facts, time: Time) -> (u32, Duration) {
+    let unfinished = Slews::of(facts).0.into_iter().filter(|(during, ..)| during.until.0 > time.0);
+    unfinished.fold((0, Duration::ZERO), |(steepest, longest), (during, _, percent)| {
+        (steepest.max(percent), longest.max(during.until.since(time)))
+    })
+}
+
 /// Each slew, with its node and its percentage.
 pub(super) struct Slews(Vec<(Interval, NodeId, u32)>);
 

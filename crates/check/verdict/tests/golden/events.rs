@@ -5,6 +5,7 @@
 //! | `ready`, `unready` | `Readiness` |
 //! | `incident KIND` | An incident of the tester |
 //! | `watched` | `ClusterWatched` |
+//! | `starved` with no fields | `Starved`, of the machine `m1` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
 //! | `check NAME ENDING [final]` | One run of a check. The ending is an exit code, or a name such as `timed-out` |
@@ -29,6 +30,15 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "check" => return vec![check(rest)],
         "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
+        "starved" if rest.is_empty() => {
+            let (machine, nodes, latest_wakeup) = ("m1".into(), [].into(), Duration::from_millis(20));
+            return vec![RunEvent::Health(HealthEvent::Starved {
+                machine,
+                nodes,
+                share_percent: 45,
+                latest_wakeup,
+            })];
+        }
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
             return (0..drivers).map(probing).collect();

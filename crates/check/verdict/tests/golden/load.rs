@@ -9,6 +9,7 @@
 //! | `skewed` | The same, with a skew bound of 200 ms |
 //! | `fail` | Is refused |
 //! | `hang` | Times out |
+//! | `break` | Loses its connection |
 //! | `wait` | Is answered at `UNTIL` |
 //! | `untimed` | Succeeds, but its driver is lost, and its end is known only to within 10 s |
 //! | `unsent` | Does not exist |
@@ -42,6 +43,7 @@ enum Fate {
     Skewed,
     Fail,
     Hang,
+    Break,
     Wait,
     Untimed,
     Unsent,
@@ -58,6 +60,7 @@ impl Rule {
             "skewed" => Fate::Skewed,
             "fail" => Fate::Fail,
             "hang" => Fate::Hang,
+            "break" => Fate::Break,
             "wait" => Fate::Wait,
             "untimed" => Fate::Untimed,
             "unsent" => Fate::Unsent,
@@ -96,7 +99,7 @@ pub fn operations(load: Interval, nodes: &[NodeId], has_deletes: bool, rules: &[
                 Some((Fate::Wait, end)) => Outcome::Ok { end, reply },
                 Some((Fate::Untimed, _)) => Outcome::Ok { end: start + Duration::from_secs(10), reply },
                 Some((Fate::Fail | Fate::FailSlowly, _)) => Outcome::Failed,
-                Some((Fate::Hang, _)) => Outcome::Unknown,
+                Some((Fate::Hang | Fate::Break, _)) => Outcome::Unknown,
                 Some((Fate::Unsent | Fate::Held | Fate::HeldInVain, _)) => continue,
             };
             let (key, node) = (ops.len() as u64, Some(node));
@@ -132,13 +135,15 @@ pub fn probes(load: Interval, nodes: &[NodeId], rules: &[Rule], limit: Duration)
                     is_borderline: waited <= Objectives::by_a_slewing_clock(limit),
                 },
                 Fate::Succeed | Fate::Skewed | Fate::Wait | Fate::Held => ProbeOutcome::Prompt { sent: 1 },
-                Fate::Hang | Fate::HeldInVain => ProbeOutcome::Unanswered { last_served },
+                Fate::Hang | Fate::HeldInVain => ProbeOutcome::Slow { last_served, is_borderline: false },
+                Fate::Break => ProbeOutcome::Unanswered { last_served },
                 Fate::Unsent => ProbeOutcome::Unsent,
                 Fate::Fail | Fate::FailSlowly | Fate::Untimed => continue,
             };
             match fate {
                 Fate::Succeed | Fate::Skewed => _ = successes.insert((due + LATENCY).0),
                 Fate::Wait => _ = successes.insert(until.0),
+                Fate::FailSlowly if waited > limit => _ = successes.insert(until.0),
                 _ => {}
             }
             probes.push(Probes { due: Interval { from: due, until: due }, count: 1, outcome });

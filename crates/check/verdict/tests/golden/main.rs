@@ -49,7 +49,7 @@ scripts! {
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay,
+        hung_node, controls, slews, objectives, latency_sample, known_misses, obligations, adapter_delay,
     ],
 }
 
@@ -235,6 +235,31 @@ fn verdict_on_latency_in_a_long_slew(latency: f64) -> verdict::Verdict {
     let starts = (0..30).map(|nth| 6.0 + 0.4 * f64::from(nth));
     let waits = Vec::from_iter(starts.map(|from| format!("{from:.3}..{:.3} wait", from + latency)));
     Run::of(shared.split("; ").chain(waits.iter().map(String::as_str))).result().run_verdict.verdict()
+}
+
+#[test]
+fn the_load_goes_on_only_for_as_long_as_starvation_leaves_the_latency_undecided() {
+    let owed = |events: &str| {
+        let script =
+            format!("plan store.objectives.latency = '50ms'; plan workload.duration = '30s'; {events}");
+        verdict::load_owed_to_latency(&Run::of(script.split("; ")).facts).as_secs()
+    };
+    let starved = "4..10 starved; 5..9 wait";
+    assert_eq!([30, 41, 43].map(|end| owed(&format!("0..{end} load; {starved}"))), [12, 1, 0]);
+    assert_eq!(owed(&format!("0..30 load; {starved}; 20..21 wait")), 0, "the store is slow in calm time too");
+    assert_eq!(owed("0..30 load; 0..30 starved"), 0, "the store is quick even so");
+    assert_eq!(owed("0..30 load; 5..9 wait"), 0);
+}
+
+#[test]
+fn a_slew_is_known_until_it_has_paid_back_its_lead() {
+    let script = "0..30 load; 1..11 fault clock-rate = { nodes = ['n3'], percent = 30 }, healed_at = '@11'";
+    let facts = Run::of(script.split("; ")).facts;
+    let slew = |time| {
+        let (percent, left) = verdict::slew_at(&facts, interval(time).unwrap().from);
+        (percent, left.as_secs())
+    };
+    assert_eq!(["12", "20", "22"].map(slew), [(30, 9), (30, 1), (0, 0)]);
 }
 
 #[test]

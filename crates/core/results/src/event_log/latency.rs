@@ -25,15 +25,17 @@ pub struct Probes {
     pub outcome: ProbeOutcome,
 }
 
-/// `last_served` is when the probe's node had last served such a request for that shard, before the request that decided the probe.
+/// `last_served` is when the probe's node had last served a request of its kind, read or write, or refused one slowly. That is
+/// as of the request that decided the probe.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ProbeOutcome<T = Time> {
     /// The store succeeded within the limit. `sent` of these probes had a request to themselves.
     Prompt { sent: u32 },
-    /// The store answered after the limit, which `is_borderline` if a node's clock in a gentle slew would call it in time.
+    /// The store held the request beyond the limit, and then answered it or let it time out. That `is_borderline` if a node's
+    /// clock in a gentle slew would call it in time.
     Slow { last_served: Option<T>, is_borderline: bool },
-    /// The request timed out or its connection broke, or the driver could send none while the store held others.
+    /// The request's connection broke within the limit, or the driver could send none while the store held others.
     Unanswered { last_served: Option<T> },
     /// The driver had no request for the probe, and the store was not the cause.
     Unsent,

@@ -63,6 +63,10 @@ impl Instances {
         self.current.iter().chain(&self.spare).any(Process::is_busy)
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.current.as_ref().is_some_and(|process| !process.has_answered())
+    }
+
     pub fn take_stop(&self) -> bool {
         self.current.iter().chain(&self.spare).any(Process::take_stop)
     }

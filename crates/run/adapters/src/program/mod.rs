@@ -146,6 +146,10 @@ impl Adapter for Program {
         self.instances.lock().is_busy()
     }
 
+    fn is_starting(&self) -> bool {
+        self.instances.lock().is_starting()
+    }
+
     fn take_stop(&self) -> bool {
         self.instances.lock().take_stop()
     }

@@ -95,7 +95,7 @@ impl WorkerContext {
 
     /// Call it every few milliseconds while the load runs.
     pub fn tick_probes(&self, now: Instant) {
-        self.latency_probes.tick(now);
+        self.latency_probes.tick(now, || self.adapter.is_starting());
         self.recovery_probes.tick(now);
     }
 

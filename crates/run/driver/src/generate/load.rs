@@ -54,6 +54,8 @@ pub struct Load {
     /// The reads after a fault since the last paced operation. Once they are as many as may be in flight, the load has the
     /// next turn. A limit on those in flight alone would give them the only worker of a small driver.
     rereads_in_a_row: usize,
+    /// Whether those reads keep to the plan's rate. The queue that a burst builds would count against the store's latency.
+    paces_rereads: bool,
     non_replicas: NonReplicas,
     old_keys: OldKeySample,
     retries: Retries,
@@ -109,6 +111,7 @@ impl Load {
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
             rereads_in_a_row: 0,
+            paces_rereads: plan.store.objectives.latency.is_some(),
             non_replicas: NonReplicas::new(plan, rng(), now),
             old_keys: OldKeySample::new(&plan.store, rng()),
             retries: Retries::of(&plan.workload),
@@ -187,15 +190,19 @@ impl Load {
         }
     }
 
-    /// These reads go ahead of the plan's rate.
     fn read_after_a_fault(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let job = self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now))?;
         self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
         self.rereads_in_a_row += 1;
-        if self.workers == 1 {
-            // No other request can leave meanwhile, so the probes that are due would go unsent.
-            self.worker_context.latency_probes.chose(job.permit.lane, true, false, now);
-        }
+        Some(job)
+    }
+
+    /// Such a read in the turn of an ordinary one, if they keep to the rate. It takes no latency probe, since its node is not the
+    /// load's choice.
+    fn read_in_turn(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let job = self.paces_rereads.then(|| self.read_after_a_fault(lanes, now))??;
+        self.rereads.left_out(1);
+        self.has_probes = true;
         Some(job)
     }
 
@@ -366,7 +373,11 @@ impl Load {
         let mut refusals = 0;
         while refusals < DRAWS && self.pace.is_due() {
             let Draw { key, intent, chases, is_spare } = self.draw_operation();
-            if is_spare && self.rereads.replaces_a_read() {
+            if (is_spare || !self.has_reads)
+                && let Some(job) = self.read_in_turn(lanes, now)
+            {
+                return Some(job);
+            } else if is_spare && self.rereads.replaces_a_read() {
                 self.pace.spend();
                 // With no limit on the rate, another operation is due at once.
                 self.advance_pace(now);
@@ -497,6 +508,7 @@ impl Source for Load {
             return Some(probe);
         }
         let job = match self.rereads_in_a_row < self.rereads.max_in_flight() {
+            _ if self.paces_rereads => self.paced(lanes, now),
             true => self.read_after_a_fault(lanes, now).or_else(|| self.paced(lanes, now)),
             false => self.paced(lanes, now).or_else(|| self.read_after_a_fault(lanes, now)),
         };

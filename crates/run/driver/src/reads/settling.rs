@@ -3,6 +3,8 @@
 //! That time runs once from the last heal or write, and again from each restart of a node. A driver can't tell a restart
 //! from a refusal, so the controller keeps asking the nemesis, and passes each answer on. It asks only after the previous
 //! answer has been delivered. So an answer that is unchanged shows that no node had restarted when the previous one arrived.
+//!
+//! The time is by the slowest node's clock, which the tester may still be running slow to undo a fast one.
 
 use std::time::Duration;
 
@@ -67,15 +69,16 @@ impl Settling {
         self.last_doubt = Some(now);
     }
 
-    /// When the reports last changed.
-    pub fn quiet_since(&self) -> Option<Instant> {
-        self.quiet.as_ref().map(|quiet| quiet.began)
+    /// When a store that has so much `time` must have settled, unless the reports change again.
+    pub fn due(&self, time: Duration) -> Option<Instant> {
+        let QuietPeriod { began, report: Disturbances { slew: (percent, left), .. }, .. } =
+            *self.quiet.as_ref()?;
+        Some(began + time + (time * percent / (100 - percent)).min(left * percent / 100))
     }
 
     /// For a model that gives the store so much `time`.
     pub fn stage(&self, time: Duration, now: Instant) -> Stage {
-        let Some(quiet) = &self.quiet else { return Stage::Unconfirmed };
-        let due = quiet.began + time;
+        let Some((quiet, due)) = self.quiet.as_ref().zip(self.due(time)) else { return Stage::Unconfirmed };
         if now < due {
             Stage::Settling { left: due - now, is_awaited: quiet.restarts <= MAX_AWAITED_RESTARTS }
         } else if quiet.confirmed_until < self.last_doubt.max(Some(due)) {
@@ -92,6 +95,9 @@ mod tests {
 
     use super::*;
 
+    const UNDISTURBED: Disturbances =
+        Disturbances { reads_began: Time(0), nemesis: 0, starts: 0, slew: (0, Duration::ZERO) };
+
     /// Plays one event each second, and returns the stage after the last, for a store that has 3 s. A digit is a report of
     /// so many starts, and `x` is a failed read.
     fn stage_after(events: &str) -> Stage {
@@ -99,7 +105,7 @@ mod tests {
         for event in events.chars() {
             now += Duration::from_secs(1);
             match event.to_digit(10).map(u64::from) {
-                Some(starts) => settling.hear(Disturbances { reads_began: Time(0), nemesis: 0, starts }, now),
+                Some(starts) => settling.hear(Disturbances { starts, ..UNDISTURBED }, now),
                 None => settling.doubt(now),
             }
         }
@@ -126,6 +132,16 @@ mod tests {
     fn a_restart_begins_the_time_again_even_if_no_read_failed() {
         let stages = ["00011", "00000x01", "00011111"].map(stage_after);
         assert_eq!(stages, [settling(2, true), settling(3, true), Stage::Settled]);
+    }
+
+    #[test]
+    fn the_time_is_by_a_clock_that_runs_slow_for_as_long_as_it_does() {
+        let stage = |seconds| {
+            let (mut settling, now) = (Settling::default(), Instant::now());
+            settling.hear(Disturbances { slew: (50, Duration::from_secs(seconds)), ..UNDISTURBED }, now);
+            settling.stage(Duration::from_secs(3), now)
+        };
+        assert_eq!([0, 2, 60].map(stage), [3, 4, 6].map(|seconds| settling(seconds, true)));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The probes of latency and of recovery come at a fixed rate, whatever the load does to avoid a sick node.
 
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use driver::Stop;
@@ -111,6 +112,13 @@ fn a_stall_of_one_node_counts_for_that_nodes_share() {
     assert_slow_percentage(9.0..=15.0, |node, time| if node == 2 { stall(time) } else { 0 });
 }
 
+/// The timeout is 5 s.
+#[test]
+fn so_does_a_stall_in_which_every_request_times_out() {
+    let stalls = |node, time| node == 2 && (4000..10_000).contains(&time);
+    assert_slow_percentage(8.0..=20.0, move |node, time| if stalls(node, time) { 6000 } else { 0 });
+}
+
 /// Sessions that stay at one node linger where it is slow, so more than a third of them are there.
 #[test]
 fn a_node_that_is_always_slow_counts_for_its_share() {
@@ -150,4 +158,22 @@ fn writes_keep_leaving_within_the_workers_while_the_store_holds_every_request() 
             assert!(late >= 3, "{model}: {late} writes");
         });
     }
+}
+
+/// A node stalls for 1 s. The store then gets no burst of rereads, whose queue would count against its latency.
+#[tokio::test(start_paused = true)]
+async fn rereads_keep_to_the_rate_while_latency_is_measured() {
+    let (rig, began) =
+        (rig("latency = '100ms'", "rate = 200, workers = 50, keys = 1000", "").await, Instant::now());
+    let arrivals = Arc::new(Mutex::new([0; 20]));
+    let counted = arrivals.clone();
+    rig.store.state().delay = Some(Box::new(move |NodeId(node)| {
+        let time = began.elapsed().as_millis() as u32;
+        counted.lock().unwrap()[(time as usize / 250).min(19)] += 1;
+        MS * if node == 2 && (2000..3000).contains(&time) { 3000 - time } else { 0 }
+    }));
+    sleep(Duration::from_secs(5)).await;
+    let rereads = rig.ask(Stop::default()).await.counts.rereads;
+    let arrivals = *arrivals.lock().unwrap();
+    assert!(rereads > 20 && arrivals.iter().all(|&count| count <= 60), "{rereads}: {arrivals:?}");
 }

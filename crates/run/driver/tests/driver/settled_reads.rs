@@ -54,7 +54,8 @@ async fn settle(starts: impl Fn(&Rig, Duration) -> u64) -> (Duration, BTreeSet<N
     let report = async {
         loop {
             let starts = starts(&rig, began.elapsed());
-            rig.ask(Disturbances { reads_began: Time(0), nemesis: 0, starts }).await;
+            rig.ask(Disturbances { reads_began: Time(0), nemesis: 0, starts, slew: (0, Duration::ZERO) })
+                .await;
             sleep(Duration::from_millis(25)).await;
         }
     };

@@ -75,7 +75,7 @@ impl Entry {
     /// The probes of an entry that is not prompt are at most a `limit` apart, so that the verdict can tell which met a lag.
     fn can_take(&self, new: &Entry, limit: Duration) -> bool {
         let is_near = new.first <= self.last + limit && self.first <= new.last + limit;
-        // The verdict excuses only the wait for a lane's first answer after a recovery.
+        // The verdict does not blame the wait for a node's first answer after a recovery.
         let is_alike = |own: Option<Instant>, other: Option<Instant>| {
             own.zip(other).map_or(own == other, |(own, other)| own.max(other) - own.min(other) <= limit)
         };

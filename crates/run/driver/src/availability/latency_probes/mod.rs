@@ -14,7 +14,7 @@ mod entries;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use history::Time;
+use history::{NodeId, Time};
 use parking_lot::Mutex;
 use plan::Objectives;
 use record::Answer;
@@ -49,6 +49,8 @@ struct Stream {
     /// Whether a lane has refused an operation since the last call began.
     is_refused: bool,
     lanes: FxHashMap<LaneId, Lane>,
+    /// When each node last served a read, and a write, of any shard. A slow refusal counts too.
+    last_served: FxHashMap<(NodeId, bool), Instant>,
     entries: Entries,
 }
 
@@ -60,10 +62,9 @@ struct Lane {
     granted: VecDeque<usize>,
     /// Since when each probe has waited here.
     waiting: Vec<Instant>,
-    /// Those that have waited for a whole limit. The next slow call to end shows whether the store answers at all.
+    /// Those that have waited for a whole limit. They are logged with the next slow call to end.
     overdue: Vec<Instant>,
     last_prompt: Option<Instant>,
-    last_served: Option<Instant>,
 }
 
 /// A call in flight, to be given back to [`LatencyProbes::ended`].
@@ -90,14 +91,19 @@ impl LatencyProbes {
                 unassigned: VecDeque::new(),
                 is_refused: false,
                 lanes: FxHashMap::default(),
+                last_served: FxHashMap::default(),
                 entries: Entries::new(limit),
             })
         }))
     }
 
-    /// Call it every few milliseconds while the load runs.
-    pub fn tick(&self, now: Instant) {
+    /// Call it every few milliseconds while the load runs. No probe comes due while the adapter `is_starting`.
+    pub fn tick(&self, now: Instant, is_starting: impl FnOnce() -> bool) {
         let Some(stream) = &mut self.0.as_ref().map(Mutex::lock) else { return };
+        if is_starting() {
+            stream.next_due = None;
+            return stream.unassigned.clear();
+        }
         stream.next_due.get_or_insert(now);
         stream.advance(now);
     }
@@ -143,17 +149,19 @@ impl LatencyProbes {
     pub fn begins(&self, lane: LaneId, is_pinned: bool) -> Option<Ticket> {
         let (stream, now) = (&mut *self.0.as_ref()?.lock(), Instant::now());
         stream.is_refused = false;
-        let Lane { in_flight, granted, last_served, .. } = stream.lanes.entry(lane).or_default();
+        let last_served = stream.last_served_by(lane);
+        let Lane { in_flight, granted, .. } = stream.lanes.entry(lane).or_default();
         in_flight.push((now, is_pinned));
         let probes = granted.pop_front().unwrap_or(0) as u32;
-        Some(Ticket { lane, began: (now, is_pinned), probes, last_served: *last_served })
+        Some(Ticket { lane, began: (now, is_pinned), probes, last_served })
     }
 
     /// `sent` is `None` if the call never got a connection. A connection that is made is not charged to the store.
     pub fn ended(&self, ticket: Ticket, sent: Option<Instant>, now: Instant, answer: &Answer) {
         let Some(mut stream) = self.0.as_ref().map(Mutex::lock) else { return };
-        let Stream { limit, workers, lanes, entries, .. } = &mut *stream;
+        let Stream { limit, workers, lanes, entries, last_served: served, .. } = &mut *stream;
         let Ticket { lane: id, began, probes, last_served } = ticket;
+        let is_refusal = *answer == Answer::Failed && sent.is_some();
         let (lane, sent) = (lanes.get_mut(&id).expect("a ticket's lane is kept"), sent.unwrap_or(began.0));
         // The verdict may allow a call this long, and the load does not avoid a lane that is so little late.
         let lenient = Objectives::by_a_slewing_clock(*limit);
@@ -164,19 +172,18 @@ impl LatencyProbes {
         lane.in_flight.remove(position.expect("a ticket is returned once"));
 
         let is_ok = matches!(answer, Answer::Ok(_));
-        let late = |is_borderline| match answer {
-            Answer::Unknown => ProbeOutcome::Unanswered { last_served },
-            Answer::Ok(_) | Answer::Failed => ProbeOutcome::Slow { last_served, is_borderline },
-        };
+        // A request that times out was held for longer than one that is answered late, and proves as much.
+        let slow = |is_borderline| ProbeOutcome::Slow { last_served, is_borderline };
+        let is_late = now - sent > *limit;
         match answer {
-            _ if now - sent > *limit => entries.add(id, sent, probes, late(now - sent <= lenient)),
+            _ if is_late => entries.add(id, sent, probes, slow(now - sent <= lenient)),
             Answer::Ok(_) => entries.add(id, sent, probes, ProbeOutcome::Prompt { sent: 1 }),
-            Answer::Unknown => entries.add(id, sent, probes, late(false)),
+            Answer::Unknown => entries.add(id, sent, probes, ProbeOutcome::Unanswered { last_served }),
             Answer::Failed => {}
         }
         if now - began.0 > lenient {
             lane.overdue.sort();
-            lane.overdue.drain(..).for_each(|since| entries.add(id, since, 1, late(false)));
+            lane.overdue.drain(..).for_each(|since| entries.add(id, since, 1, slow(false)));
         }
         if now - sent <= lenient {
             lane.last_prompt = Some(now);
@@ -184,7 +191,9 @@ impl LatencyProbes {
                 entries.add(id, since, 1, ProbeOutcome::Prompt { sent: 0 });
             }
         }
-        lane.last_served = is_ok.then_some(now).or(lane.last_served);
+        if is_ok || is_late && is_refusal {
+            served.insert((id.node, id.observes), now);
+        }
     }
 
     pub async fn keep_logging(&self, log: &dyn EventLog, now: impl Fn() -> Time) -> ! {
@@ -248,11 +257,15 @@ impl Stream {
         }
     }
 
+    fn last_served_by(&self, lane: LaneId) -> Option<Instant> {
+        self.last_served.get(&(lane.node, lane.observes)).copied()
+    }
+
     /// If several calls are unanswered beyond the limit, the lane among theirs that served longest ago, and when that was.
     fn holder_of_overdue_calls(&self, now: Instant) -> Option<(LaneId, Option<Instant>)> {
         let overdue = self.lanes.iter().flat_map(|(id, lane)| {
             let calls = lane.in_flight.iter().filter(move |(began, _)| now - *began > self.limit);
-            calls.map(move |_| (*id, lane.last_served))
+            calls.map(move |_| (*id, self.last_served_by(*id)))
         });
         let is_several = overdue.clone().count() >= MIN_HELD_REQUESTS.min(self.workers);
         overdue.min_by_key(|&(_, last_served)| last_served).filter(|_| is_several)
@@ -277,7 +290,6 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
-    use history::NodeId;
     use results::event_log::{LatencyEvent, MemoryLog, RunEvent};
 
     use super::*;
@@ -290,7 +302,7 @@ mod tests {
             probes.begins(LaneId { node: NodeId(node), observes: true, shard: 0 }, false);
         }
         while began.elapsed() < Duration::from_secs(1) {
-            probes.tick(Instant::now());
+            probes.tick(Instant::now(), || false);
             sleep(Duration::from_millis(5)).await;
         }
         let all = MemoryLog::default();
@@ -299,6 +311,24 @@ mod tests {
         log.flush().await.unwrap();
         let RunEvent::Latency(LatencyEvent::Probes(entries)) = all.events().remove(0).event else { panic!() };
         entries.iter().filter(|it| it.outcome != ProbeOutcome::Unsent).map(|it| it.count).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_waits_for_the_adapter_to_start_is_no_probe() {
+        let lane = LaneId { node: NodeId(0), observes: true, shard: 0 };
+        for is_starting in [false, true] {
+            let probes = LatencyProbes::new(Some(Duration::from_millis(100)), 1000.0, 20);
+            probes.tick(Instant::now(), || is_starting);
+            probes.chose(lane, true, false, Instant::now());
+            let (ticket, sent) = (probes.begins(lane, false).unwrap(), Instant::now());
+            sleep(Duration::from_secs(1)).await;
+            probes.ended(ticket, Some(sent), Instant::now(), &Answer::Unknown);
+            let all = MemoryLog::default();
+            let log = all.open("driver-0");
+            probes.log(&log, || Time(0));
+            log.flush().await.unwrap();
+            assert_eq!(all.events().is_empty(), is_starting);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -149,9 +149,9 @@ pub(super) async fn decide_suspects<W: SessionWorkload>(
 /// Whether the controller's reports show that nothing disturbed the store from so much `time` before a read `began` until now.
 async fn was_left_alone<M: Listed>(session: &mut Session<M>, time: Duration, began: Instant) -> Result<bool> {
     let context = session.shared.worker_context.clone();
-    let quiet_since = || context.settling.lock().quiet_since().filter(|&since| since + time <= began);
+    let was_due = || context.settling.lock().due(time).is_some_and(|due| due <= began);
     context.settling.lock().doubt(Instant::now());
-    while quiet_since().is_some() {
+    while was_due() {
         if context.settling.lock().stage(time, Instant::now()) == Stage::Settled {
             return Ok(true);
         }

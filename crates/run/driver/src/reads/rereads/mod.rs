@@ -11,7 +11,7 @@
 //! - A new leader's sweep comes first and is longer, since in many stores a follower only passes reads on. It also has
 //!   every key that was written in the last seconds, since a restart or a snapshot may have skipped just one of those.
 //!
-//! These reads are sent ahead of the plan's rate. They take the place of the operations that an unavailable store could
+//! These reads are sent ahead of the plan's rate, unless it limits the latency. They take the place of the operations that an unavailable store could
 //! not be sent, or else of later ordinary reads. Under frequent faults they would take a third of a heavy load, so they have
 //! a budget. Once that is spent, a leader's sweep ends with the last of the recent writes.
 
