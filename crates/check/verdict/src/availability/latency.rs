@@ -13,7 +13,6 @@ use std::time::Duration;
 use history::{Interval, Time, thousands};
 use results::event_log::{HealthEvent, LatencyEvent, ProbeOutcome, Probes, RunEvent, ServiceEvent};
 use results::journal::Nodes;
-use results::starvation::Starvation;
 use results::{StoreFailure, StoreFailureKind};
 use serde::{Deserialize, Serialize};
 
@@ -302,7 +301,7 @@ fn without(spans: &Spans, left_out: &Spans) -> Spans {
 
 /// When a machine was starved, each time with as long again for the store to get over that, up to `ready.heal`.
 fn starved_times(facts: &Facts) -> impl Iterator<Item = Interval> {
-    let (spans, limit) = (Starvation::of(&facts.log).anywhere().clone(), facts.plan.store.ready.heal);
+    let (spans, limit) = (facts.starvation().anywhere().clone(), facts.plan.store.ready.heal);
     let aftermath = move |span: Interval| length(span).max(MIN_AFTERMATH).min(limit);
     Vec::from(spans).into_iter().map(move |span| Interval { until: span.until + aftermath(span), ..span })
 }

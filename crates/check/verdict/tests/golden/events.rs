@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | `ready`, `unready` | `Readiness` |
 //! | `incident KIND` | An incident of the tester |
+//! | `starved PERCENT [late=SECONDS]` | `Starved`, on the machine of the nodes |
 //! | `watched` | `ClusterWatched` |
-//! | `starved` with no fields | `Starved`, of the machine `m1` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
 //! | `check NAME ENDING [final]` | One run of a check. The ending is an exit code, or a name such as `timed-out` |
@@ -29,16 +29,8 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "exit" => return vec![exit(rest)],
         "check" => return vec![check(rest)],
         "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
+        "starved" => return vec![starved(rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
-        "starved" if rest.is_empty() => {
-            let (machine, nodes, latest_wakeup) = ("m1".into(), [].into(), Duration::from_millis(20));
-            return vec![RunEvent::Health(HealthEvent::Starved {
-                machine,
-                nodes,
-                share_percent: 45,
-                latest_wakeup,
-            })];
-        }
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
             return (0..drivers).map(probing).collect();
@@ -70,6 +62,16 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         _ => return vec![by_serde_name(name, rest)],
     };
     vec![RunEvent::Service(service)]
+}
+
+fn starved(text: &str) -> RunEvent {
+    let (share, late) = text.split_once(" late=").unwrap_or((text, "0"));
+    RunEvent::Health(HealthEvent::Starved {
+        machine: "m1".into(),
+        nodes: (0..3).map(NodeId).collect(),
+        share_percent: share.parse().unwrap(),
+        latest_wakeup: Duration::from_secs_f64(late.parse().unwrap()),
+    })
 }
 
 fn exit(text: &str) -> RunEvent {

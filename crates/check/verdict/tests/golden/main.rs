@@ -44,12 +44,13 @@ macro_rules! scripts {
 }
 
 scripts! {
-    checks: [commands, restores],
+    checks: [commands, restores, starvation],
     attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, controls, slews, objectives, latency_sample, known_misses, obligations, adapter_delay,
+        hung_node, controls, slews, objectives, known_misses, obligations, adapter_delay, starvation,
+        latency_sample,
     ],
 }
 
@@ -244,10 +245,10 @@ fn the_load_goes_on_only_for_as_long_as_starvation_leaves_the_latency_undecided(
             format!("plan store.objectives.latency = '50ms'; plan workload.duration = '30s'; {events}");
         verdict::load_owed_to_latency(&Run::of(script.split("; ")).facts).as_secs()
     };
-    let starved = "4..10 starved; 5..9 wait";
+    let starved = "4..10 starved 45; 5..9 wait";
     assert_eq!([30, 41, 43].map(|end| owed(&format!("0..{end} load; {starved}"))), [12, 1, 0]);
     assert_eq!(owed(&format!("0..30 load; {starved}; 20..21 wait")), 0, "the store is slow in calm time too");
-    assert_eq!(owed("0..30 load; 0..30 starved"), 0, "the store is quick even so");
+    assert_eq!(owed("0..30 load; 0..30 starved 45"), 0, "the store is quick even so");
     assert_eq!(owed("0..30 load; 5..9 wait"), 0);
 }
 
