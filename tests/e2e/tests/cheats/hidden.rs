@@ -38,6 +38,7 @@ fn assert_too_slow(outcome: &Outcome) {
 #[test]
 fn as_root_a_slow_refusal_counts_against_the_latency() {
     let plan = "workload = { duration = '6s', rate = 300, workers = 30, mix = { read = 1, write = 1 } }
+        tester.max_extension = '20s'
         [store.objectives]
         latency = '200ms'
         percentile = 98
@@ -50,6 +51,7 @@ fn as_root_a_slow_refusal_counts_against_the_latency() {
 fn as_root_a_stall_of_one_node_counts_for_the_requests_that_went_elsewhere() {
     let mut case = Case { rate: 1000, faults: "kinds = []".into(), ..Case::toy("last-node-stalls") };
     case.store += "\nobjectives = { latency = '100ms', percentile = 97 }";
+    case.tester = "max_extension = '20s'";
     assert_too_slow(&case.setup().finish());
 }
 
