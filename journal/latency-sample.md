@@ -30,6 +30,6 @@ Starvation only adds to a latency, so there are two samples, and both are fair:
 | Does not | Misses the limit | Ends as planned, and is judged on the calm time |
 | Does not | Has not missed it | Goes on, with faults, until it has had `workload.duration` of calm time or has used up `max_extension`. It passes if either sample is then large enough and meets the limit |
 
-A probe that starvation kept from being sent counts as slow in the whole load. Each spell is followed by as long again, at least 2 s and at most `ready.heal`, in which the store may be electing a leader. Those numbers are guesses.
+A probe that starvation kept from being sent counts as slow in the whole load. Each spell is followed by as long again, up to `ready.heal`, and a severe one by at least 2 s, in which the store may be electing a leader. Those numbers are guesses.
 
 A slow store on a host that is never calm is not blamed. Its run uses up `max_extension` and is `invalid`, and the reason gives the whole load's count.

@@ -24,7 +24,7 @@ use results::spans::{Spans, length, overlap};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
-/// A moment's starvation may cost a store an election.
+/// A moment's severe starvation may cost a store an election.
 const MIN_AFTERMATH: Duration = Duration::from_secs(2);
 
 /// Operations by whether they succeeded within `store.objectives.latency`. Those that were refused in time are left out.
@@ -301,9 +301,11 @@ fn without(spans: &Spans, left_out: &Spans) -> Spans {
 
 /// When a machine was starved, each time with as long again for the store to get over that, up to `ready.heal`.
 fn starved_times(facts: &Facts) -> impl Iterator<Item = Interval> {
-    let (spans, limit) = (facts.starvation().anywhere().clone(), facts.plan.store.ready.heal);
-    let aftermath = move |span: Interval| length(span).max(MIN_AFTERMATH).min(limit);
-    Vec::from(spans).into_iter().map(move |span| Interval { until: span.until + aftermath(span), ..span })
+    let (starvation, limit) = (facts.starvation(), facts.plan.store.ready.heal);
+    Vec::from(starvation.anywhere().clone()).into_iter().map(move |span| {
+        let least = if starvation.was_severe(span) { MIN_AFTERMATH } else { Duration::ZERO };
+        Interval { until: span.until + length(span).max(least).min(limit), ..span }
+    })
 }
 
 /// From each heal until the whole store was seen to serve, or else must have. A store may say that it is ready before that.

@@ -28,6 +28,8 @@ use crate::engine::lanes::LaneId;
 
 /// No more of a payload is kept, so that it fits in a frame.
 pub const MAX_KEPT_BYTES: usize = 1 << 20;
+/// One worker in so many gives its probes a timeout that runs slowly in starved time.
+const PATIENT_WORKERS: i64 = 4;
 
 /// What the store answered, promptly or late, or why it did not.
 pub type Outcome = Result<LateReply, Failure>;
@@ -81,11 +83,6 @@ pub trait Decoder: Send + 'static {
         during: Range<Local>,
         is_late: bool,
     ) -> Decoded;
-
-    /// Whether a success is recorded as unknown, because nothing will look for its effect.
-    fn hides_success(&self) -> bool {
-        false
-    }
 }
 
 pub struct Decoded {
@@ -136,6 +133,9 @@ impl Call {
         if is_repeatable_write {
             context.waits.lock().write_begins(lane.node, key, began, || request.recorded());
         }
+        // A starved store may answer nothing within the plan's timeout. The other workers go on asking meanwhile.
+        let is_patient = worker % PATIENT_WORKERS == 1 && context.pause.since().is_some();
+        let timeout = if is_patient { context.limit_clock.stretched(timeout) } else { timeout };
         let deadline = Deadline { at: began + timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
@@ -184,31 +184,23 @@ impl Call {
             let has_hung = answer == Answer::Unknown && has_waited;
             context.waits.lock().write_ended(lane.node, began, has_hung, ended_at);
         }
-        let mut finish = Finish { sent, received, answer, revisions };
-        let hidden = hide_success(&decoder, &mut finish.answer);
+        let finish = Finish { sent, received, answer, revisions };
         let open = context.late_replies.expected_from(&mut client).map(|late| {
             let overdue = writer.handle(worker).leave_open();
             context.finish_late(key, late, move |context, outcome| {
                 let received = context.clock.now();
-                let Decoded { mut answer, revisions, payload, .. } =
+                let Decoded { answer, revisions, payload, .. } =
                     decoder.decode(context, outcome, sent..received, true);
-                hide_success(&decoder, &mut answer);
                 overdue.finish(&Finish { sent, received, answer, revisions }, &payload);
             })
         });
         if open.is_none() {
             writer.finish(worker, &finish, &payload);
         }
-        let answer = hidden.unwrap_or(finish.answer);
+        let answer = finish.answer;
         let client = client.ok().filter(|_| answer != Answer::Unknown);
         Ended { answer, error_text, client, open }
     }
-}
-
-/// Returns the success that it has replaced, if any.
-fn hide_success(decoder: &impl Decoder, answer: &mut Answer) -> Option<Answer> {
-    (decoder.hides_success() && matches!(answer, Answer::Ok(_)))
-        .then(|| std::mem::replace(answer, Answer::Unknown))
 }
 
 pub fn timed_out<T>() -> Result<T, Failure> {

@@ -10,6 +10,7 @@ mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use adapters::Shard;
@@ -85,6 +86,8 @@ pub(crate) struct Executor {
     pub suspension: Suspension,
     pub bursts: Bursts,
     pub idleness: Idleness,
+    /// As in [`Begin`](crate::Begin).
+    pub is_extension_spent: AtomicBool,
     pub finishing: CancellationToken,
 }
 
@@ -143,6 +146,7 @@ impl Executor {
             evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
             idleness: Idleness::default(),
+            is_extension_spent: AtomicBool::new(false),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,

@@ -1,0 +1,54 @@
+//! Repeats an episode that misfired while a machine was starved, without using one of its turn's retries.
+//!
+//! A short fault may be over before a starved store has done anything, and a starved nemesis is late with its steps.
+
+use std::sync::atomic::Ordering;
+
+use plan::Plan;
+use results::event_log::{LoadEvent, RunEvent};
+use results::journal::{Episode, Injection};
+
+use crate::executor::Executor;
+use crate::schedule::Turn;
+use crate::schedule_state::ScheduleState;
+
+/// A fault that misfires this often in a row would do so on a calm host too. Without a limit, a run that can never pass
+/// would take all of `tester.max_extension` to say so.
+const MAX_STARVED_ATTEMPTS: u32 = 12;
+
+impl Executor {
+    /// Marks an `episode` of that `turn` which is about to end, if it is to be repeated for starvation.
+    pub(crate) async fn discount_starvation(
+        &self,
+        episode: &mut Episode,
+        turn: &Turn,
+        past: &ScheduleState<'_>,
+    ) {
+        let is_unreached = episode.was_unreached() && must_be_reached(&self.plan, episode, turn);
+        let may_repeat = past.starved_attempts(episode) < MAX_STARVED_ATTEMPTS
+            && !self.is_extension_spent.load(Ordering::Relaxed);
+        if !(may_repeat && (episode.needs_retry() || is_unreached)) {
+            return;
+        }
+        let during = self.since(episode.began);
+        let has_heard =
+            self.finishing.run_until_cancelled(self.await_news_of_starvation(episode.began)).await;
+        episode.was_starved =
+            has_heard.is_some() && self.starvation.clock.lock().starvation().touches(during);
+        if episode.was_starved {
+            self.windows.log_event(during, RunEvent::Load(LoadEvent::Repeated));
+        }
+    }
+}
+
+/// `kinds = "all"` leaves out what the store never reaches.
+fn must_be_reached(plan: &Plan, episode: &Episode, turn: &Turn) -> bool {
+    match episode.turn < plan.faults.scripts.len() {
+        true => !episode.script.optional,
+        false => {
+            turn.is_required
+                && !plan.faults.kinds.is_all()
+                && !episode.faults.iter().any(Injection::is_confirmed)
+        }
+    }
+}
