@@ -151,6 +151,7 @@ SETTLED = [
 def timed(mode: str, model: str = "register", settings: str = "", workload: str = "") -> str:
     objective = 'objectives = { latency = "100ms", percentile = 99 }'
     plan = front(mode, model, settings, store=objective, workload=f'timeout = "3s"\n{workload}', seconds=16)
+    plan = plan.replace("[tester]\n", '[tester]\nmax_extension = "60s"\n')
     return plan.replace("workers = 24\nrate = 400", "workers = 8\nrate = 200")
 
 

@@ -55,6 +55,7 @@ pub struct Load {
     /// next turn. A limit on those in flight alone would give them the only worker of a small driver.
     rereads_in_a_row: usize,
     /// Whether those reads keep to the plan's rate. The queue that a burst builds would count against the store's latency.
+    /// A lone worker builds none.
     paces_rereads: bool,
     non_replicas: NonReplicas,
     old_keys: OldKeySample,
@@ -111,7 +112,7 @@ impl Load {
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
             rereads_in_a_row: 0,
-            paces_rereads: plan.store.objectives.latency.is_some(),
+            paces_rereads: plan.store.objectives.latency.is_some() && rate.is_some() && workers > 1,
             non_replicas: NonReplicas::new(plan, rng(), now),
             old_keys: OldKeySample::new(&plan.store, rng()),
             retries: Retries::of(&plan.workload),
@@ -194,6 +195,10 @@ impl Load {
         let job = self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now))?;
         self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
         self.rereads_in_a_row += 1;
+        if self.workers == 1 {
+            // No other request can leave meanwhile, so the probes that are due would go unsent.
+            self.worker_context.latency_probes.chose(job.permit.lane, true, false, now);
+        }
         Some(job)
     }
 
