@@ -158,6 +158,7 @@ impl Run {
                 && now.0 >= end.0
                 && !self.has_load_to_make_up(so_far, &mut extensions).await
                 && self.is_final(&deadline, so_far).await
+                && (is_hopeless || !self.extends_for_probes(so_far, &deadline, &mut extensions).await)
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
@@ -362,6 +363,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
         report.owed.extend(served.owed.clone());
+        report.first_failures.extend(served.first_failures.clone());
         report.shard_waits.extend(served.shard_waits.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);

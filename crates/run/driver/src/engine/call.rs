@@ -131,7 +131,7 @@ impl Call {
         };
         let began = Instant::now();
         if is_repeatable_write {
-            context.waits.lock().write_begins(lane.node, began, || request.recorded());
+            context.waits.lock().write_begins(lane.node, key, began, || request.recorded());
         }
         // A starved store may answer nothing within the plan's timeout. The other workers go on asking meanwhile.
         let is_patient = worker % PATIENT_WORKERS == 1 && context.pause.since().is_some();
@@ -182,7 +182,7 @@ impl Call {
             // An adapter may give up a little before the driver does.
             let has_waited = ended_at - began > timeout / 2 || deadline.abandonment.is_cancelled();
             let has_hung = answer == Answer::Unknown && has_waited;
-            context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
+            context.waits.lock().write_ended(lane.node, began, has_hung, ended_at);
         }
         let finish = Finish { sent, received, answer, revisions };
         let open = context.late_replies.expected_from(&mut client).map(|late| {
