@@ -8,6 +8,7 @@ use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use history::{Interval, Time};
 use plan::Plan;
 use results::account::Account;
+use results::spans::later;
 
 use crate::run::Run;
 
@@ -26,29 +27,30 @@ pub(crate) struct Deadline {
     unsent: Duration,
     /// How long the episodes took that were repeated for starvation.
     repeated: Duration,
-    /// See [`nemesis::Begin::starved_until`].
-    pub starved_until: Option<Time>,
+    pub is_extension_spent: bool,
 }
 
 /// What the leader keeps from one round of the load to the next.
 #[derive(Default)]
 pub(crate) struct Extensions {
     for_starvation: Duration,
+    /// The end that the latency probes of starved time call for.
+    for_probes: Option<Time>,
     /// How much time had counted when the load was first due to end.
     first_due: Option<Duration>,
 }
 
 impl Deadline {
-    pub fn of(plan: &Plan, account: &Account, start: Time, now: Time) -> Deadline {
+    /// So much unsent load is `unlogged` as yet.
+    pub fn of(plan: &Plan, account: &Account, start: Time, now: Time, unlogged: Duration) -> Deadline {
         let until = if account.open_suspension().is_some() { now } else { Time(i64::MAX) };
         let (load, limit) = (Interval { from: start, until }, plan.tester.max_extension);
         let (lost, repeated) = (account.lost().length_within(load), account.repeated(load));
-        let starved = account.starvation().anywhere().hull();
         Deadline {
             base: start + plan.workload.duration + account.only_suspended(load) + lost.min(limit),
-            unsent: account.unsent().min(limit.saturating_sub(lost + repeated)),
+            unsent: (account.unsent() + unlogged).min(limit.saturating_sub(lost + repeated)),
             repeated,
-            starved_until: starved.map(|it| it.until).filter(|_| account.extension_needed(load) < limit),
+            is_extension_spent: account.extension_needed(load) >= limit,
         }
     }
 
@@ -64,19 +66,23 @@ impl Extensions {
         if !deadline.time_left(now).is_zero() && !is_hopeless {
             self.for_starvation = deadline.unsent;
         }
-        deadline.base + self.for_starvation
+        self.agreed_end(deadline)
+    }
+
+    fn agreed_end(&self, deadline: &Deadline) -> Time {
+        self.for_probes.into_iter().fold(deadline.base + self.for_starvation, later)
     }
 
     /// When the nemesis must have finished its schedule.
     pub fn latest_end(&self, deadline: &Deadline, plan: &Plan) -> Time {
         let overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT + deadline.repeated;
-        deadline.base + self.for_starvation + overrun
+        self.agreed_end(deadline) + overrun
     }
 }
 
 impl Run {
-    pub(crate) fn deadline(&self, start: Time, now: Time) -> Deadline {
-        Deadline::of(&self.run_spec.plan, &self.account(), start, now)
+    fn deadline(&self, start: Time, now: Time) -> Deadline {
+        Deadline::of(&self.run_spec.plan, &self.account(), start, now, Duration::ZERO)
     }
 
     /// How much more load is to come, unless the schedule outlasts it.
@@ -97,6 +103,21 @@ impl Run {
         account.open_suspension().is_none()
             && latest.base == deadline.base
             && (is_spent || !self.has_unlogged_incident())
+    }
+
+    /// Puts off the end of a `load` that is due, if it has latency probes to make again. Returns whether it did.
+    pub(crate) async fn extends_for_probes(
+        &self,
+        load: Interval,
+        deadline: &Deadline,
+        extensions: &mut Extensions,
+    ) -> bool {
+        let lost = self.account().lost().length_within(load);
+        let left =
+            self.run_spec.plan.tester.max_extension.saturating_sub(lost + load.until.since(deadline.base));
+        let more = self.time_for_starved_probes(load, left).await;
+        extensions.for_probes = (!more.is_zero()).then(|| load.until + more).or(extensions.for_probes);
+        !more.is_zero()
     }
 
     /// Whether the tester has left so much of a `load` unsent that the run would be invalid, and may still extend the load

@@ -55,6 +55,7 @@ mod simulation;
 mod standby;
 mod startup;
 mod starvation;
+mod starved_probes;
 mod status;
 mod submission;
 mod supervisor;

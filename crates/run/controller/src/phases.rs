@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use verdict::Load;
 
-use crate::deadline::Extensions;
+use crate::deadline::{Deadline, Extensions};
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::shares;
@@ -105,12 +105,15 @@ impl Run {
                 Some(now) if !self.load_left(now).is_zero() => now,
                 _ => self.stamp().await?,
             };
-            self.log_unsent_load(&mut unsent, now);
-            let (so_far, deadline) = (Interval { from: start, until: now }, self.deadline(start, now));
+            let unlogged = self.log_unsent_load(&mut unsent, now);
+            let (so_far, deadline) = (
+                Interval { from: start, until: now },
+                Deadline::of(plan, &self.account(), start, now, unlogged),
+            );
             let end = extensions.end(&deadline, now, is_hopeless);
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
-            let begin = nemesis::Begin { start, end, starved_until: deadline.starved_until };
+            let begin = nemesis::Begin { start, end, is_extension_spent: deadline.is_extension_spent };
             let nemesis = self.roles.poll(RoleKind::Nemesis, &begin, POLL_TIMEOUT).await;
             ensure!(
                 driven.elapsed() < ROLE_FAILOVER_TIMEOUT,
@@ -155,6 +158,7 @@ impl Run {
                 && now.0 >= end.0
                 && !self.has_load_to_make_up(so_far, &mut extensions).await
                 && self.is_final(&deadline, so_far).await
+                && (is_hopeless || !self.extends_for_probes(so_far, &deadline, &mut extensions).await)
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
@@ -233,8 +237,10 @@ impl Run {
         report.probed.take_if(|_| report.is_partial);
         report.last_incident =
             self.account().incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
+        // A first start that failed was another cluster's.
+        let of_first_start = u64::from(self.reports().failed_first_start.is_some());
         let failures = self.reports().announced;
-        report.has_failure = failures.violated_keys + failures.store_failures > 0;
+        report.has_failure = failures.violated_keys + failures.store_failures > of_first_start;
         let replies = self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         let owed = driver::Owed(replies.into_iter().flat_map(|(_, owed)| owed).collect());
         if !owed.0.is_empty() {
@@ -357,6 +363,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
         report.owed.extend(served.owed.clone());
+        report.first_failures.extend(served.first_failures.clone());
         report.shard_waits.extend(served.shard_waits.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);

@@ -59,7 +59,8 @@ impl Run {
         let violated_keys = || self.reports().checkers.values().map(|one| one.violated_keys).sum::<u64>();
         let violated_before = violated_keys();
         {
-            let mut reports = self.reports();
+            let (state, mut reports) = (self.state(), self.reports());
+            reports.failed_first_start = state.load.and(state.failed_first_start);
             let has_gap =
                 self.world.record_health().has_gap || reports.checkers.values().any(|one| one.has_gap);
             let since = reports.gap_since.take().unwrap_or_else(|| self.context.active_time().stopwatch());
@@ -106,7 +107,10 @@ impl Run {
         let is_skewed = reports.drivers.values().any(|driver| driver.is_skew_over_limit);
         let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
         let FailureCounts { violated_keys, store_failures, .. } = reports.failures_to_show(state.phase);
+        let is_excused = violated_keys > 0 && reports.upheld_violations == Some(0);
+        let violated_keys = reports.upheld_violations.unwrap_or(violated_keys);
         let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
+        let store_failure = reports.failed_first_start.as_ref().or(store_failure);
         let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
         let mut status = Status {
             phase: state.phase,
@@ -121,7 +125,8 @@ impl Run {
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys,
             store_failures,
-            has_suspicion: reports.failures_seen().has_lost_reply
+            has_suspicion: is_excused
+                || reports.failures_seen().has_lost_reply
                 || state.problems.iter().any(|problem| *problem != Problem::Cancelled),
             cannot_pass: gap
                 .or(store_failure)
@@ -129,6 +134,7 @@ impl Run {
                 .or(reports.lost_reply.clone().map(|(why, _)| why))
                 .or(state.problems.first().map(Problem::to_string))
                 .or(reports.unexplained_hang.clone())
+                .or(is_excused.then(|| "a history is illegal, but the store may not be to blame".to_owned()))
                 .or(skew)
                 .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))
                 .map(shorten),

@@ -35,6 +35,8 @@ pub struct Nemesis {
     inherited: Mutex<Journal>,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
+    /// Set by a request that comes only once the load has begun. One that takes over in the final reads gets no other.
+    sighted: SetOnce<()>,
     /// By how much the controller has put off the end in `load`.
     extension: watch::Sender<Duration>,
     load_end: LoadEnd,
@@ -65,6 +67,7 @@ impl Nemesis {
             inherited: Mutex::new(journal),
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
+            sighted: SetOnce::new(),
             extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
             may_inject: AtomicBool::new(true),
@@ -84,7 +87,7 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
-        self.executor.starved_attempts.note_starvation(load.starved_until);
+        self.executor.is_extension_spent.store(load.is_extension_spent, Ordering::Relaxed);
         let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
         if extension > *self.extension.borrow() {
             self.extension.send_replace(extension);
@@ -126,6 +129,7 @@ impl Nemesis {
 
     /// Answers [`SightNodes`](crate::SightNodes).
     pub async fn sight_nodes(&self, after: Time) -> Result<bool> {
+        self.sighted.set(()).ok();
         let Executor { machine_monitor, watchdog, failures, store, .. } = &self.executor;
         let nodes = &self.executor.all() - &self.executor.lost_nodes();
         let exits = join_all(nodes.iter().map(|node| watchdog.has_logged_exits(*node)));
@@ -246,6 +250,7 @@ impl Nemesis {
                 biased;
                 _ = self.executor.has_undone_faults.wait() => {}
                 _ = async { tokio::join!(self.taken_over.wait(), load()) } => {}
+                _ = async { tokio::join!(self.taken_over.wait(), self.sighted.wait()) } => {}
             }
             self.executor.watchdog.run().await
         };
@@ -375,7 +380,7 @@ impl Nemesis {
                 .unless_outage(self.hold_recovery_window(until, past))
                 .await
                 .is_some()
-                && !self.repeats_batch_within_incident(past).await?
+                && !self.repeats_last_batch(past).await?
             {
                 return Ok(());
             }
@@ -398,7 +403,7 @@ impl Nemesis {
             let earliest = self.instant(start) + turn.script.start.unwrap_or_default() + past.idle;
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
-                Some(true) if self.repeats_batch_within_incident(past).await? => {}
+                Some(true) if self.repeats_last_batch(past).await? => {}
                 Some(true) if let Some(why) = past.spent_upgrade() => {
                     return self.executor.ask_for_fresh_cluster(why).await;
                 }
@@ -512,9 +517,17 @@ impl Nemesis {
         let is_interrupted = self.executor.is_last_batch_interrupted();
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
         if is_interrupted && !past.stuck && !self.executor.finishing.is_cancelled() {
-            self.repeat_last_batch(past).await?;
+            self.repeat_last_batch(past, false).await?;
         }
         Ok(())
+    }
+
+    /// Call it once the store has served after that batch.
+    async fn repeats_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<bool> {
+        if self.executor.was_late_for_starvation().await && past.episodes() > 0 {
+            return self.repeat_last_batch(past, true).await.map(|()| true);
+        }
+        self.repeats_batch_within_incident(past).await
     }
 
     /// A stall of the drivers is reported only once it has ended, which may be after the batch that it covered.
@@ -527,12 +540,12 @@ impl Nemesis {
         {
             return Ok(false);
         }
-        self.repeat_last_batch(past).await.map(|()| true)
+        self.repeat_last_batch(past, false).await.map(|()| true)
     }
 
-    async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+    async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>, was_starved: bool) -> Result<()> {
         // The scheduler has counted that batch, so it starts again from the journal.
-        let journal = self.executor.void_last_batch().await?;
+        let journal = self.executor.void_last_batch(was_starved).await?;
         past.forget_episodes();
         Box::pin(self.take_over(&journal, past)).await
     }

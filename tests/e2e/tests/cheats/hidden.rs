@@ -38,6 +38,7 @@ fn assert_too_slow(outcome: &Outcome) {
 #[test]
 fn as_root_a_slow_refusal_counts_against_the_latency() {
     let plan = "workload = { duration = '6s', rate = 300, workers = 30, mix = { read = 1, write = 1 } }
+        tester.max_extension = '20s'
         [store.objectives]
         latency = '200ms'
         percentile = 98
@@ -50,6 +51,7 @@ fn as_root_a_slow_refusal_counts_against_the_latency() {
 fn as_root_a_stall_of_one_node_counts_for_the_requests_that_went_elsewhere() {
     let mut case = Case { rate: 1000, faults: "kinds = []".into(), ..Case::toy("last-node-stalls") };
     case.store += "\nobjectives = { latency = '100ms', percentile = 97 }";
+    case.tester = "max_extension = '20s'";
     assert_too_slow(&case.setup().finish());
 }
 
@@ -136,7 +138,8 @@ fn as_root_the_first_prepare_names_every_register() {
 /// The adapter makes 20 requests a second in each of two drivers, while the store is idle.
 #[test]
 fn as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall() {
-    let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }";
+    let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }
+        tester.max_extension = '0s'";
     one_node("honest", Some("slow"), plan).finish().assert_because(Invalid, &["of a call on its own"]);
 }
 

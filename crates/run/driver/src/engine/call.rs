@@ -28,6 +28,8 @@ use crate::engine::lanes::LaneId;
 
 /// No more of a payload is kept, so that it fits in a frame.
 pub const MAX_KEPT_BYTES: usize = 1 << 20;
+/// One worker in so many gives its probes a timeout that runs slowly in starved time.
+const PATIENT_WORKERS: i64 = 4;
 
 /// What the store answered, promptly or late, or why it did not.
 pub type Outcome = Result<LateReply, Failure>;
@@ -129,8 +131,11 @@ impl Call {
         };
         let began = Instant::now();
         if is_repeatable_write {
-            context.waits.lock().write_begins(lane.node, began, || request.recorded());
+            context.waits.lock().write_begins(lane.node, key, began, || request.recorded());
         }
+        // A starved store may answer nothing within the plan's timeout. The other workers go on asking meanwhile.
+        let is_patient = worker % PATIENT_WORKERS == 1 && context.pause.since().is_some();
+        let timeout = if is_patient { context.limit_clock.stretched(timeout) } else { timeout };
         let deadline = Deadline { at: began + timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
@@ -177,7 +182,7 @@ impl Call {
             // An adapter may give up a little before the driver does.
             let has_waited = ended_at - began > timeout / 2 || deadline.abandonment.is_cancelled();
             let has_hung = answer == Answer::Unknown && has_waited;
-            context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
+            context.waits.lock().write_ended(lane.node, began, has_hung, ended_at);
         }
         let finish = Finish { sent, received, answer, revisions };
         let open = context.late_replies.expected_from(&mut client).map(|late| {

@@ -2,7 +2,9 @@
 
 use coordination::{FreezableRole, RoleKind};
 use results::event_log::IncidentKind;
+use results::event_log::{EventLog, HealthEvent, RunEvent};
 use results::incidents::Incidents;
+use results::starvation::{News, Spell};
 
 use super::*;
 
@@ -144,17 +146,28 @@ async fn a_crash_during_a_pause_or_a_repeated_heal_is_still_a_failure() {
     }
 }
 
+fn starved(until: Time) -> News {
+    let spell = Spell {
+        during: Interval { from: Time(0), until },
+        share_percent: 50,
+        latest_wakeup: Duration::ZERO,
+        store_delay: Duration::ZERO,
+    };
+    News { spells: vec![spell], known_until: END }
+}
+
 /// Starts a nemesis on a host that is never calm.
-async fn starved_nemesis(run: &mut Run) -> RunningNemesis {
-    run.load.starved_until = Some(END);
-    run.start_nemesis().await
+async fn starved_nemesis(run: &Run) -> RunningNemesis {
+    let nemesis = run.new_nemesis().await;
+    nemesis.hear_of_starvation(starved(END));
+    run.start(nemesis)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
-    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
     run.model.facts().ignores = Some(Action::Pause);
-    let nemesis = starved_nemesis(&mut run).await;
+    let nemesis = starved_nemesis(&run).await;
     run.until_journalled(|journal| journal.retries().count() >= 6).await;
     run.model.facts().ignores = None;
     run.assert_valid(&run.run_to_end(nemesis).await);
@@ -162,29 +175,32 @@ async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_never_works_is_given_up_on_a_host_that_is_never_calm() {
-    let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
-    run.model.facts().ignores = Some(Action::Pause);
-    let nemesis = starved_nemesis(&mut run).await;
-    let journal = run.run_to_end(nemesis).await;
-    run.assert_invalid(&journal, "pause of n1 was not confirmed");
-    let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
-    assert_eq!((starved, journal.episodes.len()), (12, 16));
+    for (is_extension_spent, starved_attempts) in [(false, 12), (true, 0)] {
+        let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+        run.model.facts().ignores = Some(Action::Pause);
+        run.load.is_extension_spent = is_extension_spent;
+        let journal = run.run_to_end(starved_nemesis(&run).await).await;
+        run.assert_invalid(&journal, "pause of n1 was not confirmed");
+        let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
+        assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 4));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_was_not_reached_is_repeated_although_the_starvation_is_reported_only_afterwards() {
     let slow = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
     for is_starved in [true, false] {
-        let mut run = Run::new(&script("", slow)).await;
+        let run = Run::new(&script("", slow)).await;
         run.model.facts().diskless = [NodeId(0)].into();
-        let mut nemesis = run.start_nemesis().await;
-        run.until_journalled(|journal| journal.episodes.iter().any(|it| it.faults[0].healed.is_some())).await;
-        sleep(Duration::from_secs(1)).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.nemesis.hear_of_starvation(News { spells: Vec::new(), known_until: Time(0) });
+        sleep(Duration::from_secs(5)).await;
         run.model.facts().diskless.clear();
-        run.load.starved_until = is_starved.then(|| run.model.now().latest);
-        nemesis.load = run.load;
-        run.drivers.follow(&nemesis.nemesis, run.load, &run.plan);
+        let mut news = starved(run.model.now().latest);
+        news.spells.retain(|_| is_starved);
+        nemesis.nemesis.hear_of_starvation(news);
         let journal = run.run_to_end(nemesis).await;
+        assert_eq!(journal.episodes.len(), 1 + usize::from(is_starved));
         if is_starved { run.assert_valid(&journal) } else { run.assert_invalid(&journal, "never reached") }
     }
 }
@@ -205,4 +221,68 @@ async fn a_hold_stays_in_effect_while_the_loads_end_is_put_off() {
         }
         sleep(Duration::from_millis(250)).await;
     }
+}
+
+/// The store is ready 9 s after each of its first restarts, against a limit of 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_late_recovery_is_tried_again_only_if_the_store_waited_for_cpu_time_and_only_a_few_times() {
+    for (delay_percent, late_starts, expected) in
+        [(50, 1, (2, true)), (10, 1, (1, false)), (50, 5, (5, false))]
+    {
+        let mut run = Run::new(&script("", &step(0, 200, "kill = 'all'"))).await;
+        run.plan.store.ready.heal = Duration::from_secs(6);
+        let (hour, from) = (Duration::from_secs(3600), run.model.now().earliest);
+        let (during, store_delay) = (Interval { from, until: from + hour }, hour * delay_percent / 100);
+        let (machine, nodes, latest_wakeup) = Default::default();
+        let log = run.log.open("controller");
+        log.append(
+            during,
+            RunEvent::Health(HealthEvent::Starved {
+                machine,
+                nodes,
+                share_percent: 50,
+                latest_wakeup,
+                store_delay,
+            }),
+        );
+        log.flush().await.unwrap();
+        let nemesis = run.start_nemesis().await;
+        let spells = vec![Spell { during, share_percent: 50, latest_wakeup, store_delay }];
+        nemesis.nemesis.hear_of_starvation(News { spells, known_until: during.until });
+        for attempt in 1..=late_starts {
+            run.until_journalled(|journal| journal.episodes.len() == attempt).await;
+            run.model.facts().never_ready = true;
+            sleep(Duration::from_secs(9)).await;
+            run.model.facts().never_ready = false;
+        }
+        nemesis.until(|progress| progress.done).await;
+        let may_pass = nemesis.nemesis.begin(run.load).invalid_reason.is_none();
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((journal.episodes.len(), journal.unserved.is_none()), expected, "{:?}", journal.unserved);
+        assert_eq!((failures(&journal).len(), may_pass), (0, expected.1));
+    }
+}
+
+/// During the final reads the controller sends neither `Begin` nor `Finish`.
+#[tokio::test(start_paused = true)]
+async fn a_nemesis_that_takes_over_after_the_last_heal_restarts_a_node_that_stops() {
+    let run = Run::new(&script("", PAUSE)).await;
+    run.run_once().await;
+    let successor = Arc::new(run.new_nemesis().await);
+    let running = successor.clone();
+    let _task = AbortOnDropHandle::new(tokio::spawn(async move { running.run().await.unwrap() }));
+    successor.sight_nodes(run.model.now().latest).await.unwrap();
+    run.model.facts().exit(NodeId(1), ExitStatus::Signal("SIGKILL".into()));
+    sleep(Duration::from_secs(5)).await;
+    assert!(run.model.facts().is_healthy());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nemesis_whose_store_has_not_recovered_says_that_it_ignores_holds() {
+    let mut run = Run::new(&script("", PAUSE)).await;
+    run.load.end = Time(0) + Duration::from_secs(10);
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    run.model.facts().ready_takes = LONGER_THAN_A_TEST;
+    nemesis.until(|progress| !nemesis.nemesis.hold(true) && progress.ignores_holds).await;
 }
