@@ -59,7 +59,7 @@ impl Setup {
         self
     }
 
-    /// Use it for a run that must miss a limit: a real run blames no store for that while its host is short of CPU time.
+    /// Use it for a run that must miss a limit by little: on a starved host, a real run's limits last several times as long.
     pub fn simulated(self) -> Setup {
         self.flags(&["--engine=simulated"])
     }

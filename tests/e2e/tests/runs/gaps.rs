@@ -53,7 +53,6 @@ fn deliveries_that_the_record_lost_are_not_messages_that_the_store_lost() {
     damage_to_a_finished_record("at-least-once-queue");
 }
 
-/// Simulated, since beside a gap a real host's shortage of CPU time is one more reason, and changes the headline.
 #[test]
 fn a_violation_before_a_gap_is_still_shown() {
     let outcome = Setup::new("vars.bug = 'corrupt-value:1/5'").simulated().finish();
