@@ -57,15 +57,7 @@ impl Archive {
         let partial = conditions.iter().filter(|(_, condition)| *condition == Condition::Partial).count();
         let is_beyond_repair = || anyhow!("no keeper has a good copy of run {run}");
         ensure!(good > 0 || partial > 0 && partial + awaited < COPIES, is_beyond_repair());
-        let mut candidates = self.fleet.machines().await?;
-        candidates.retain(|machine| !keepers.contains(machine));
-        candidates.truncate(KEEPERS_TRIED);
-        // A machine that sees the manifest already may share a keeper's directory, so it is tried last.
-        let manifest = file_of(&entry.value.attempt, MANIFEST);
-        let answers = ask_all(&candidates, |machine| self.has_file(machine, &manifest)).await;
-        let mut candidates: Vec<_> = candidates.iter().collect();
-        candidates.sort_by_key(|machine| !answers.contains(&(machine, false)));
-        for machine in candidates {
+        for (machine, _) in &self.candidates(&entry.value).await? {
             match self.fleet.restore(machine, Depth::Contents).await {
                 Ok(condition) if condition.is_good() => good += 1,
                 // The source may not have known of its damage.
@@ -87,6 +79,38 @@ impl Archive {
             }
         }
         anyhow::bail!("the archive has lost a copy of run {run}, and no machine can make another")
+    }
+
+    /// Has a machine with another directory make a copy, if every keeper shares the directory of `own`. Such a machine may
+    /// have been away or full when the run was archived.
+    pub(crate) async fn add_copy_apart(&self, own: &Keeper<'_>) -> Result<()> {
+        let is_kept_here = |it: &Archived| !it.is_in_bucket() && it.keepers.contains(own.name);
+        let Some(archived) = self.entry().await?.map(|entry| entry.value).filter(is_kept_here) else {
+            return Ok(());
+        };
+        let others = own.other_keepers(&archived);
+        if own.sightings_of_a_new_file(&others).await? != vec![true; others.len()] {
+            return Ok(());
+        }
+        for (machine, _) in self.candidates(&archived).await?.iter().filter(|(_, is_apart)| *is_apart) {
+            if self.fleet.restore(machine, Depth::Contents).await.is_ok_and(Condition::is_good) {
+                info!("{machine} has made a copy of run {} in another directory", self.run);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The machines that could become keepers, and whether each is known to share no keeper's directory. Those come first.
+    async fn candidates(&self, archived: &Archived) -> Result<Vec<(MachineName, bool)>> {
+        let mut machines = self.fleet.machines().await?;
+        machines.retain(|machine| !archived.keepers.contains(machine));
+        machines.truncate(KEEPERS_TRIED);
+        let manifest = file_of(&archived.attempt, MANIFEST);
+        let answers = ask_all(&machines, |machine| self.has_file(machine, &manifest)).await;
+        let mut all = Vec::from_iter(machines.iter().map(|it| (it.clone(), answers.contains(&(it, false)))));
+        all.sort_by_key(|(_, is_apart)| !is_apart);
+        Ok(all)
     }
 
     /// Whether `machine` may delete its own `folder` of the run: the archive has had its files for `keep`, and has

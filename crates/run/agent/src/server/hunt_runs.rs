@@ -103,6 +103,15 @@ mod tests {
 
     use super::*;
 
+    /// Only a check of its record can tell whether such a run had failed.
+    #[test]
+    fn known_bug_b_610_a_run_that_was_cut_off_is_kept_until_its_record_is_checked() {
+        let run = tempfile::tempdir().unwrap();
+        fs::create_dir_all(run.path().join("record/recorder-0")).unwrap();
+        fs::write(run.path().join("record/recorder-0/s0-00000000-0000000000-0.frames"), [0; 64]).unwrap();
+        assert!(may_fail_its_hunt(run.path()));
+    }
+
     #[test]
     fn a_restarted_agent_keeps_the_runs_of_a_hunt_that_may_hold_a_finding() {
         let data = tempfile::tempdir().unwrap();

@@ -112,10 +112,15 @@ async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Res
     let keeper = keeper(config, &archive, team, run)?;
     keeper.sweep_if_idle(config.keep).await?;
     let times = if host.machine_use() == MachineUse::Free { CHECK_WHEN_FREE } else { CHECK_WHEN_HOSTING };
-    if keeper.is_check_due(&entry.value, config.keep.saturating_mul(times)) {
+    let is_check_due = keeper.is_check_due(&entry.value, config.keep.saturating_mul(times));
+    if is_check_due {
         restore(host, team, run, Depth::Contents).await?;
     }
-    archive.replicate(Depth::Names, is_lost, Some(&keeper)).await
+    archive.replicate(Depth::Names, is_lost, Some(&keeper)).await?;
+    // A fleet may have only one directory, so an older run does not ask the other machines in every round.
+    let is_recent =
+        entry.value.at.elapsed().is_ok_and(|age| age < config.keep.saturating_mul(CHECK_WHEN_FREE));
+    if is_check_due || is_recent { archive.add_copy_apart(&keeper).await } else { Ok(()) }
 }
 
 /// A manifest's size is not known in advance. So a restore takes little of its team's quota, and begins again with more

@@ -445,6 +445,19 @@ async fn the_second_copy_goes_to_another_directory_if_any_machine_has_one() {
     assert_eq!(result_of(&simulation).await, "m0");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_run_whose_keepers_share_a_directory_is_copied_to_another_once_its_machine_is_back() {
+    let simulation = Simulation::new(1, false);
+    share_a_directory(&simulation, MACHINES - 1);
+    simulation.set_down(&[simulation.machine(MACHINES - 1)]);
+    simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.tend_all().await;
+    simulation.set_down(&[]);
+    simulation.tend_all().await;
+    folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
 /// The first machines share a directory, and the keeper that has its own is away for long enough to be replaced.
 async fn with_the_second_keeper_away(sharers: usize) -> Simulation {
     let simulation = Simulation::new(1, false);

@@ -160,6 +160,7 @@ impl Simulation {
             let keeper = self.world.keeper(&archive, machine);
             keeper.sweep(Duration::ZERO).await.unwrap();
             archive.replicate(Depth::Contents, &|_| true, Some(&keeper)).await.ok();
+            archive.add_copy_apart(&keeper).await.ok();
         }
     }
 
