@@ -219,11 +219,23 @@ fn distinct(messages: impl Iterator<Item = Message>) -> Vec<Message> {
 /// Words with a digit in them are mostly times, addresses, indexes and line numbers. An asserted expression is source
 /// code, so it is one more word if it has numbers or operators.
 pub(crate) fn constant_words(message: &str) -> impl Iterator<Item = &str> {
-    let words = message.split(|character: char| !character.is_alphanumeric());
+    let tokens = message.split(|it: char| !it.is_alphanumeric() && !PAYLOAD_PUNCTUATION.contains(&it));
+    let words = tokens.map(before_payload).flat_map(|token| token.split(PAYLOAD_PUNCTUATION));
     let has_more =
         |expression: &&str| expression.contains(|it: char| it.is_numeric() || "<>=!&|+-*/%".contains(it));
     let expressions = message.split("; ").filter_map(asserted).filter(has_more);
     words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric)).chain(expressions)
+}
+
+/// A value that a run stores is 13 hexadecimal digits, and then filler of letters, digits and this punctuation.
+const PAYLOAD_DIGITS: usize = 13;
+const PAYLOAD_PUNCTUATION: [char; 2] = ['-', '_'];
+
+/// Cuts a `token` after the digits of its first payload, whose filler would otherwise give new words in every run.
+fn before_payload(token: &str) -> &str {
+    let is_digits = |bytes: &[u8]| bytes.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    let start = token.as_bytes().windows(PAYLOAD_DIGITS).position(is_digits);
+    start.map_or(token, |start| &token[..start + PAYLOAD_DIGITS])
 }
 
 /// The expression, in the assertions of Redis, glibc, musl and Rust.

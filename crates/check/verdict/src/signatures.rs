@@ -99,6 +99,17 @@ impl RunResult {
         verdicts.find(|&verdict| !self.is_known(verdict)).unwrap_or(otherwise)
     }
 
+    /// The [verdict of the new failures](Self::verdict_of_new_failures) and its reason, if the store's known failures hide a
+    /// verdict that is no failure and no pass.
+    pub fn hidden_reason(&self) -> Option<(Verdict, String)> {
+        let (verdict, reasons) = (self.verdict_of_new_failures(), self.run_verdict.reasons());
+        let is_hidden =
+            matches!(verdict, Verdict::Invalid | Verdict::Unknown) && verdict != self.run_verdict.verdict();
+        let own = reasons.iter().find(|reason| reason.verdict == verdict).map(|reason| reason.why.clone());
+        let why = || own.or_else(|| self.note_on_known_violations());
+        Some((verdict, is_hidden.then(why)??))
+    }
+
     /// Whether this `verdict` applies only because of known failures.
     pub fn is_known(&self, verdict: Verdict) -> bool {
         let mut failures = self.failures.iter().filter(|failure| failure.verdict == verdict).peekable();
@@ -236,6 +247,23 @@ mod tests {
         let friday = words(&["n3: elected", "n3: Fri Feb 5 panic: index 9 out of range at 0x7f3e10"]);
         assert_eq!(monday.as_deref(), Some("panic index out of range at"));
         assert_eq!(monday, friday);
+    }
+
+    #[test]
+    fn a_stored_value_is_no_part_of_a_signature() {
+        for value in ["0000200000022oZQsY_NXVuG05hL0Z-U", "000010000000a-Ab_cd", "00001000000f1Q9x"] {
+            let line = format!("n1: panic: bad_checksum of v_{value}, in the write-ahead log");
+            assert_eq!(words(&[&line]).unwrap(), "panic bad checksum of v in the write ahead log");
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn a_message_with_no_payload_keeps_its_words(message in "([g-zé_ .-]{0,4}[0-9a-f]{0,12}[g-zé_ .-]){0,6}") {
+            let words = message.split(|it: char| !it.is_alphanumeric());
+            let words = Vec::from_iter(words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric)));
+            proptest::prop_assert_eq!(constant_words(&message), words.join(" "));
+        }
     }
 
     #[test]

@@ -90,7 +90,11 @@ fn suite(subject: &Subject) -> TestSuite {
 fn status(subject: &Subject, shortfall: Verdict) -> TestCaseStatus {
     let run_verdict = subject.run_verdict;
     let reasons = run_verdict.reasons().iter().filter(|reason| reason.verdict == shortfall);
-    let reasons: Vec<&str> = reasons.map(|reason| reason.why.as_str()).collect();
+    let mut reasons: Vec<&str> = reasons.map(|reason| reason.why.as_str()).collect();
+    let hidden = subject.run.and_then(|result| result.hidden_reason()).filter(|(of, _)| *of == shortfall);
+    if reasons.is_empty() {
+        reasons.extend(hidden.as_ref().map(|(_, why)| why.as_str()));
+    }
     if reasons.is_empty() && run_verdict.verdict() != shortfall {
         return TestCaseStatus::success();
     }

@@ -46,11 +46,14 @@ pub fn of_many(plan: &str, batch: &Batch, subjects: &[Subject]) -> String {
     let passed = subjects.iter().filter(|subject| subject.run_verdict.verdict() == Verdict::Pass).count();
     let headline = format!("{verdict}, with {passed} of {} passed", count(subjects.len() as u64, "run"));
     let row = |&Subject { variant, run_verdict, run, .. }: &Subject| {
+        let why =
+            run_verdict.reasons().first().map_or_else(|| run_verdict.totals(), |reason| reason.why.clone());
+        let hidden = run.and_then(|result| result.hidden_reason());
         [
             variant.to_owned(),
             run.map(|result| result.run.seed.to_string()).unwrap_or_default(),
             format!("{} {}", mark(run_verdict.verdict()), run_verdict.headline()),
-            run_verdict.reasons().first().map_or_else(|| run_verdict.totals(), |reason| reason.why.clone()),
+            why + &hidden.map(|(verdict, why)| format!("; otherwise {verdict}: {why}")).unwrap_or_default(),
         ]
     };
     let runs = table(["Run", "Seed", "Verdict", "Why"], subjects.iter().map(row));
