@@ -21,4 +21,6 @@ Starved time can earn a pass, and can't cost one (`hunt/src/starvation.rs`).
 | Go by the agents' events alone | They report only what something outside the run takes. A hunt with too many `--jobs` starves itself |
 | Drop the rule that more runs must complete than are lost or starved | A store that spins would pass on its few calm runs. The overtime lets a hunt meet the rule instead |
 
-These were chosen by reasoning and tested in the hunt's simulation. The bounds are not measured.
+The first version began such runs while the search's own were still under way, and let them earn more overtime. On a busy host, hunts of a second then made runs that no pass needed, and one that could never have its episodes took 5 minutes. A confirmation makes up only its starved runs.
+
+These rules were chosen by reasoning and tested in the hunt's simulation. The bounds are not measured.

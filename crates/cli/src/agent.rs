@@ -85,7 +85,7 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", env = "FAULTLINE_MAX_ROUND_TRIP", default_value = "100ms", value_parser = duration)]
     max_round_trip: Duration,
 
-    /// Serve Prometheus metrics at this address, to those who present `FAULTLINE_METRICS_TOKEN` if that is set.
+    /// Serve Prometheus metrics at this address, to those who present `FAULTLINE_METRICS_TOKEN`. Only a loopback address does without one.
     // On, alerts can follow a machine's health, disk and certificate; no gain was measured. Off because the port has no
     // encryption, and the agent is root. Turn it on for a fleet that Prometheus watches, at an address that only it
     // can reach. See journal/bugs/S-9-metrics-port.md.

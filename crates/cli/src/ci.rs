@@ -67,7 +67,10 @@ impl<'a> Outcome<'a> {
 
     fn text(&self) -> String {
         let runs = history::count(self.runs as u64, "run");
-        let headline = format!("Faultline: {} for {}, from {runs}", self.verdict, self.plan);
+        let mut headline = format!("Faultline: {} for {}, from {runs}", self.verdict, self.plan);
+        if ![self.verdict, Verdict::Pass].contains(&self.verdict_of_new_failures) {
+            headline += &format!("; {} without its known failures", self.verdict_of_new_failures);
+        }
         self.failures.iter().fold(headline, |text, failure| format!("{text}\n{}", failure.label()))
     }
 }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use history::Draft;
 use nemesis::Learned;
-use plan::{Engine, FaultKind, Plan, Script};
+use plan::{Engine, FaultKind, Plan, Script, Waits};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 use verdict::{Facts, RunDir};
@@ -48,6 +48,9 @@ struct Failure {
     signatures: Vec<String>,
     /// The [`limits`] of the plan that it was found under.
     limits: serde_json::Value,
+    /// An earlier version kept none.
+    #[serde(default)]
+    timing: Option<serde_json::Value>,
     scripts: Vec<Script>,
 }
 
@@ -101,9 +104,12 @@ impl Corpus {
             let mut steps = failure.scripts.iter().flat_map(|script| &script.steps);
             !(limits_power || limits_kills && steps.any(|step| step.fault.kind() == FaultKind::CrashPoint))
         };
-        let limits = limits(plan);
-        for failure in
-            self.contents.failures.iter().filter(|failure| is_allowed(failure) && failure.limits == limits)
+        let (limits, original) = (limits(plan), plan.clone());
+        for failure in self
+            .contents
+            .failures
+            .iter()
+            .filter(|it| is_allowed(it) && it.limits == limits && it.fits_timing_of(&original))
         {
             let once = |script: &Script| Script { repeat: false, optional: true, ..script.clone() };
             let mut replaying = plan.clone();
@@ -131,9 +137,15 @@ impl Corpus {
         self.change(|contents| {
             let scripts = Plan::load(shrunk, &Default::default())?.faults.scripts;
             contents.failures.retain(|failure| failure.signatures != signatures);
-            contents
-                .failures
-                .insert(0, Failure { signatures: signatures.to_vec(), limits: limits(plan), scripts });
+            contents.failures.insert(
+                0,
+                Failure {
+                    signatures: signatures.to_vec(),
+                    limits: limits(plan),
+                    timing: Some(timing(plan)),
+                    scripts,
+                },
+            );
             contents.failures.truncate(MAX_FAILURES);
             Ok(())
         });
@@ -193,6 +205,32 @@ fn limits(plan: &Plan) -> serde_json::Value {
     ])
 }
 
+/// All that says how long the faults may last, and how they may follow and overlap each other.
+fn timing(Plan { faults, .. }: &Plan) -> serde_json::Value {
+    serde_json::json!([
+        faults.hold,
+        faults.quiet,
+        faults.absence,
+        faults.idle,
+        faults.overlap,
+        faults.scheduler
+    ])
+}
+
+impl Failure {
+    /// If its own plan's is not known, no step may outlast the hold of its kind.
+    fn fits_timing_of(&self, plan: &Plan) -> bool {
+        let fits = |script: &Script| {
+            script.steps.iter().all(|step| {
+                let [from, until] = [&step.at, &step.until]
+                    .map(|cue| script.time_of(cue, Waits::Shortest).unwrap_or_default());
+                until.saturating_sub(from) <= plan.faults.hold_of(step.fault.kind()).most
+            })
+        };
+        self.timing.as_ref().map_or_else(|| self.scripts.iter().all(fits), |own| *own == timing(plan))
+    }
+}
+
 fn keep_if_valid(plan: &mut Plan, changed: Plan) {
     if changed.check().is_ok() {
         *plan = changed;
@@ -228,6 +266,15 @@ mod tests {
         assert_eq!(replays(kills), 2 * REPLAYS);
         assert_eq!(replays("kinds = ['pause']"), 0);
         assert_eq!(replays("kinds = ['kill']\ntune.kill.targets = ['one']"), 0);
+        let [short, long] = ["100ms", "2s"].map(|hold| format!("{kills}\nhold = '{hold}'"));
+        assert_eq!([&short, &format!("{kills}\nscheduler = 'rounds'")].map(|it| replays(it)), [0, 0]);
+
+        let as_saved_earlier = |contents: &mut Contents| {
+            contents.failures.iter_mut().for_each(|failure| failure.timing = None);
+            Ok(())
+        };
+        open().change(as_saved_earlier);
+        assert_eq!([&short, &long].map(|it| replays(it)), [0, 2 * REPLAYS]);
     }
 
     #[test]

@@ -62,7 +62,7 @@ pub struct PlanFlags {
     #[arg(long, conflicts_with = "fleet")]
     code_coverage: bool,
 
-    /// Serve Prometheus metrics at this address while the command lasts, to those who present `FAULTLINE_METRICS_TOKEN` if that is set.
+    /// Serve Prometheus metrics at this address while the command lasts, to those who present `FAULTLINE_METRICS_TOKEN`. Only a loopback address does without one.
     // On, a dashboard shows a run's failures before it ends; no gain was measured. Off because the port has no
     // encryption. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See
     // journal/ci-outputs.md and journal/bugs/S-9-metrics-port.md.
@@ -206,6 +206,10 @@ pub fn metrics_endpoint(address: SocketAddr) -> anyhow::Result<Endpoint> {
     anyhow::ensure!(
         token.as_ref().is_none_or(|it| !it.is_empty()),
         "FAULTLINE_METRICS_TOKEN is empty, or is not text"
+    );
+    anyhow::ensure!(
+        token.is_some() || address.ip().to_canonical().is_loopback(),
+        "{address} is not a loopback address, and FAULTLINE_METRICS_TOKEN is not set"
     );
     Endpoint::listen(address, token)
 }

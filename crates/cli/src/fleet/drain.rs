@@ -6,9 +6,11 @@ use coordination::{Access, Claim, Drain, MachineName, Member, RunId, Schedule};
 use rpc::Identity;
 use serde_json::json;
 use tokio::time::sleep;
+use tracing::warn;
 
 use crate::exit::usage;
 use crate::flags::FleetFlags;
+use crate::hunt::fleet::departures::await_hunts;
 use crate::output::{Output, say};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -22,7 +24,7 @@ pub struct Arguments {
     #[arg(long, value_name = "TEXT", default_value = "by the operator")]
     reason: String,
 
-    /// Wait until no waiting run depends on these machines, and then until their runs have ended.
+    /// Wait until no waiting run depends on these machines, and then until their runs have ended and their hunts have let them go.
     // On, a script can restart the agents as soon as the command returns, and ends no run; no gain was measured. Off
     // because the wait may last as long as a nightly run. Turn it on in a rolling upgrade. See
     // journal/sick-machines.md.
@@ -99,6 +101,14 @@ pub async fn drain(
         }
         sleep(POLL).await;
     };
+    if *wait {
+        let drained = Vec::from_iter(known.into_iter().filter(|machine| names.contains(&machine.name)));
+        for hunt in await_hunts(&access, &drained).await? {
+            warn!(
+                "{hunt} has not asked these machines about its runs, and can't pass if they are restarted before it does"
+            );
+        }
+    }
     output.print(&json!({"drained": names, "busy": busy}), || {
         let state = |name| if busy.contains(&name) { "is finishing its run" } else { "is drained and idle" };
         names.iter().map(|name| format!("{name} {}.\n", state(name))).collect()

@@ -52,8 +52,9 @@ pub fn render(overview: &Overview, result: &HuntResult, folder: &Path) -> String
     let color = summary::color(overview.verdict);
     let mut lines = vec![format!("{color}{}{color:#}", overview.verdict.to_string().to_uppercase())];
     lines.extend(overview.figures.iter().map(|(label, text)| row(label, text)));
-    lines.extend(result.problems.iter().map(|problem| row("invalid", problem)));
-    lines.extend(describe_missing(result).map(|why| row("incomplete", &why)));
+    let is_listed_below = |verdict| matches!(verdict, Verdict::Violation | Verdict::StoreFailure);
+    let reasons = overview.reasons.iter().filter(|(verdict, _)| !is_listed_below(*verdict));
+    lines.extend(reasons.map(|(verdict, why)| row(&verdict.to_string(), &one_line(why))));
     lines.extend(summary::left_out_row(&result.kinds_left_out));
     lines.push(row("folder", &folder.display().to_string()));
     for FailureEntry { signature, status, details, .. } in &overview.failures {
@@ -77,6 +78,9 @@ fn reasons(result: &HuntResult, tally: &Tally) -> Vec<(Verdict, String)> {
                 format!("{} had this verdict{}", count(runs, "run"), example.unwrap_or_default()),
             ));
         }
+    }
+    for (verdict, (run, why)) in &tally.hidden_reasons {
+        reasons.push((*verdict, format!("in {run}, apart from its known failures: {why}")));
     }
     reasons.extend(result.problems.iter().map(|problem| (Verdict::Invalid, problem.clone())));
     reasons.extend(describe_missing(result).map(|why| (Verdict::Incomplete, why)));

@@ -99,9 +99,7 @@ impl Finished<Started> {
                 Some(facts) => facts.journal.missed_by_any_script(&facts.plan).map(|why| hunt::clip(&why)),
                 None => self.tag.has_scripts.then(|| "the run's facts.json could not be read".to_owned()),
             };
-            let has_found_nothing =
-                summary.failures.is_empty() && summary.leads.is_empty() && summary.suspicion.is_none();
-            if self.was_cancelled && has_found_nothing {
+            if self.was_cancelled && summary.has_found_nothing() {
                 RunState::Cancelled
             } else {
                 RunState::Finished { summary, saved }

@@ -114,6 +114,10 @@ fn render(batch: &Batch, folder: &Path) -> String {
         let why = reason.map(|reason| format!(": {}", reason.why)).unwrap_or_default();
         text += &(summary::row(&verdict.to_string(), &format!("{variant}, seed {}{why}", result.run.seed))
             + "\n");
+        let hidden = result.hidden_reason();
+        text.extend(
+            hidden.map(|(verdict, why)| summary::row("", &format!("otherwise {verdict}: {why}")) + "\n"),
+        );
     }
     for variant in batch.left_out() {
         text += &(summary::row("not run", variant) + "\n");

@@ -54,6 +54,8 @@ pub enum Saved {
     No,
     /// No archive would take them, so their machine keeps them until one does.
     OnItsMachine,
+    /// No archive would take them, and the run found nothing. It is counted, and they are deleted.
+    Never,
     /// As safe as the hunt's result will be.
     Yes,
 }
@@ -285,7 +287,8 @@ impl Hunt {
         let name =
             RunName { number, seed: attempt.map_or(self.seed_of_trial(number), |attempt| attempt.seed) };
         self.remove(number);
-        let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
+        let is_kept =
+            self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept && saved != Saved::Never;
         let findings = self.ledger.tally.findings.iter_mut();
         findings
             .filter(|it| unusual.contains(&it.failure.signature))
@@ -330,10 +333,10 @@ impl Hunt {
     }
 
     /// Adds a run of the search to the tally.
-    fn count(&mut self, RunName { seed, .. }: RunName, summary: Summary) {
+    fn count(&mut self, name @ RunName { seed, .. }: RunName, summary: Summary) {
         self.ledger.tally.has_first_run |= seed == self.settings.first_seed;
         self.ledger.tally.owed_seeds.remove(&seed);
-        self.ledger.overtime.load = self.ledger.overtime.load.saturating_add(summary.starved_for);
+        self.note_starvation_of_run(name.number, &summary);
         let is_unfixed =
             |fix: &&Fix| summary.failures.iter().any(|it| fix.signatures.contains(&it.signature));
         let unfixed = self.settings.fix.as_ref().filter(is_unfixed);
@@ -346,6 +349,10 @@ impl Hunt {
         tally.recurrences += u64::from(unfixed.is_some());
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
+        let verdict = summary.verdict_of_new_failures;
+        if let Some(why) = summary.hidden_reason.clone().filter(|_| verdict != Verdict::Pass) {
+            tally.hidden_reasons.entry(verdict).or_insert((name, why));
+        }
         tally.add_figures(summary);
     }
 
@@ -374,7 +381,10 @@ impl Hunt {
     fn give_up_unheard(&mut self, number: u64, loss: &Loss) {
         let Ledger { under_way, tally, .. } = &mut self.ledger;
         let of_search = under_way.get(&number).filter(|run| run.attempt.is_some());
-        tally.unheard.extend(of_search.map(|run| run.machine.clone()));
+        if let Some(UnderWay { machine, .. }) = of_search {
+            tally.kept_by_unheard.remove(machine);
+            tally.unheard.insert(machine.clone());
+        }
         self.give_up(number, loss);
     }
 

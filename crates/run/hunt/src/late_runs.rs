@@ -3,6 +3,8 @@
 //! A machine that was cut off or preempted keeps the runs that may hold a finding. And the archive may have runs that a
 //! ledger has forgotten, if that was restored from a backup. Neither earns the hunt anything, but their failures stand.
 
+use std::collections::BTreeSet;
+
 use crate::hunt::MAX_GIVEN_UP;
 use crate::{Hunt, KeptRun, RunName, Summary};
 
@@ -31,6 +33,17 @@ impl Hunt {
     /// Notes that every run that `machine` kept has been [added](Self::add_late_run).
     pub fn note_heard(&mut self, machine: &str) {
         self.ledger.tally.unheard.remove(machine);
+        self.ledger.tally.kept_by_unheard.remove(machine);
+    }
+
+    /// Notes all the runs that `machine` has, now that it has left the hunt.
+    pub fn note_kept_by(&mut self, machine: &str, mut numbers: BTreeSet<u64>) {
+        numbers.retain(|number| self.may_have_lost(*number));
+        if numbers.is_empty() {
+            self.note_heard(machine);
+        } else if self.ledger.tally.unheard.contains(machine) {
+            self.ledger.tally.kept_by_unheard.insert(machine.to_owned(), numbers);
+        }
     }
 
     /// Notes whether a kept run is in the archive.

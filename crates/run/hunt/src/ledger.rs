@@ -110,6 +110,9 @@ pub struct Tally {
     pub verdicts: BTreeMap<Verdict, u64>,
     /// The same, had the known failures not happened.
     pub verdicts_of_new_failures: BTreeMap<Verdict, u64>,
+    /// For each of those that a known failure has hidden, the first such run and its reason.
+    #[serde(default)]
+    pub hidden_reasons: BTreeMap<Verdict, (RunName, String)>,
     /// In the order in which they were counted.
     pub findings: Vec<Finding>,
     /// The signatures that the plan itself lists as known. Each stands for every bug that has it.
@@ -146,6 +149,9 @@ pub struct Tally {
     /// The machines that had runs when they were lost or preempted, and have not yet said whether any of those failed.
     #[serde(default)]
     pub unheard: BTreeSet<String>,
+    /// Those of them that have listed the runs which they kept, by number. Whichever machine has those runs can answer instead.
+    #[serde(default)]
+    pub kept_by_unheard: BTreeMap<String, BTreeSet<u64>>,
     /// The most runs, and the most machines with a run, at any one time.
     pub most_runs: usize,
     pub most_machines: usize,
@@ -230,6 +236,16 @@ impl Ledger {
     /// The numbers of the latest runs that were lost or preempted.
     pub fn runs_given_up(&self) -> BTreeSet<u64> {
         self.given_up.keys().copied().collect()
+    }
+
+    /// The machines that left with runs, and have said nothing of them.
+    pub fn silent_machines(&self) -> impl Iterator<Item = &String> {
+        self.tally.unheard.iter().filter(|machine| !self.tally.kept_by_unheard.contains_key(*machine))
+    }
+
+    /// Whether the hunt could not pass if `machine` never answered again.
+    pub fn depends_on(&self, machine: &str) -> bool {
+        self.under_way.values().map(|run| &run.machine).chain(self.silent_machines()).any(|it| it == machine)
     }
 
     /// What a later hunt compares itself with.

@@ -147,7 +147,7 @@ impl Hunt {
             let left = if owed.is_some() { Duration::MAX } else { left };
             if let Some(plan) = self.plan_for(attempt, left, is_first || makes_up_time, plans) {
                 if makes_up_time {
-                    self.ledger.overtime.spend(plan.workload.duration);
+                    self.ledger.overtime.spend(number, plan.workload.duration);
                 }
                 self.ledger.seeds +=
                     u64::from(repeat.and_then(|index| self.ledger.repeats.remove(index)).is_none());

@@ -41,6 +41,8 @@ enum Fate {
     Fails,
     IsInvalid,
     Starves,
+    /// The run is starved throughout, and passes.
+    PassesStarved,
     /// The run is invalid for a suspicion, from 3 s before its end.
     Garbles,
     Crashes,
@@ -317,7 +319,7 @@ impl Run {
     fn summary(&self, fate: Fate) -> Summary {
         let verdict = match fate {
             Fate::MissesAStep if self.order.plan.seed.is_multiple_of(2) => Verdict::Invalid,
-            Fate::Passes | Fate::MissesAStep => Verdict::Pass,
+            Fate::Passes | Fate::PassesStarved | Fate::MissesAStep => Verdict::Pass,
             Fate::Fails | Fate::StarvesAndFails => Verdict::Violation,
             Fate::Crashes => Verdict::StoreFailure,
             Fate::IsInvalid | Fate::Starves | Fate::Garbles | Fate::CallsTooMuch => Verdict::Invalid,
@@ -349,8 +351,10 @@ impl Run {
             failures: Vec::from_iter(failure.filter(|_| !is_lead)),
             sightings: BTreeMap::new(),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
+            hidden_reason: None,
             shortfall: Some("too few operations".into()),
-            starved_for: self.order.plan.workload.duration * is_starved.into(),
+            starved_for: self.order.plan.workload.duration
+                * (is_starved || fate == Fate::PassesStarved).into(),
             vars: Default::default(),
             seen: Duration::from_secs(self.ends_s),
             has_begun_load: true,
@@ -623,6 +627,21 @@ fn a_hunt_is_incomplete_until_a_lost_machine_has_handed_in_its_runs() {
         assert_eq!(hunt.add_late_run(run.order.name(), run.summary(fate)), fate != Fate::Passes);
         let after = &hunt.ledger().tally;
         assert_eq!((after.conclude(&settings).verdict, &after.coverage), (verdict, &before.coverage));
+    }
+}
+
+#[test]
+fn a_hunt_depends_on_a_machine_that_has_left_until_that_has_listed_its_runs() {
+    let World { mut hunt, plans, .. } = World::new(0, settings(100), 0, 0.0);
+    let leave = |hunt: &mut Hunt| {
+        hunt.assign(Duration::ZERO, "a", 1, &plans);
+        hunt.lose("a", &Loss::Preempted);
+        assert!(hunt.ledger().depends_on("a"));
+    };
+    for (kept, is_unheard) in [(vec![1], true), (vec![1, 2], true), (vec![], false)] {
+        leave(&mut hunt);
+        hunt.note_kept_by("a", kept.into_iter().collect());
+        assert!(!hunt.ledger().depends_on("a") && hunt.ledger().tally.unheard.contains("a") == is_unheard);
     }
 }
 

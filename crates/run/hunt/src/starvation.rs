@@ -24,6 +24,8 @@ pub(crate) struct Overtime {
     /// What the search has yet to make up: its starved runs, and the starved time of those that count.
     pub runs: u64,
     pub load: Duration,
+    /// The number of the first run that made up time.
+    pub first_run: Option<u64>,
     /// Set once one seed has always starved, or the hunt has no machine left.
     pub is_given_up: bool,
     /// What is added to the time for shrinking.
@@ -31,12 +33,18 @@ pub(crate) struct Overtime {
 }
 
 impl Overtime {
+    fn is_made_up_by(&self, number: u64) -> bool {
+        self.first_run.is_some_and(|first| number >= first)
+    }
+
     /// The most load for the next run that makes up time.
     pub fn next_load(&self) -> Duration {
         if self.runs > 0 { Duration::MAX } else { self.load }
     }
 
-    pub fn spend(&mut self, load: Duration) {
+    /// Notes that the run of this `number` makes up so much `load`.
+    pub fn spend(&mut self, number: u64, load: Duration) {
+        self.first_run.get_or_insert(number);
         match self.runs {
             0 => self.load = self.load.saturating_sub(load),
             _ => self.runs -= 1,
@@ -62,6 +70,15 @@ impl Summary {
 }
 
 impl Hunt {
+    /// Takes in a run that counts. One that makes up time earns no more, or a hunt that lacks episodes for another reason would
+    /// use its whole bound. A confirmation owes runs, and no load.
+    pub(crate) fn note_starvation_of_run(&mut self, number: u64, summary: &Summary) {
+        let overtime = &mut self.ledger.overtime;
+        if !overtime.is_made_up_by(number) && self.settings.fix.is_none() {
+            overtime.load = overtime.load.saturating_add(summary.starved_for);
+        }
+    }
+
     /// Takes in a trial that is still under way. The others are losing the same time.
     pub(crate) fn note_starvation_of_trial(&mut self, summary: &Summary) {
         let share = summary.time_lost() / self.ledger.under_way.len().max(1) as u32;
@@ -95,12 +112,10 @@ impl Hunt {
             && now < settings.time.saturating_add(longest_overtime(settings.time));
         let is_stopped = ledger.is_cancelling || ledger.searched_for.is_some() || !tally.problems.is_empty();
         let may_pass = tally.passed() == tally.runs() && tally.unsaved_failure.is_none();
+        // Until the search's own runs have ended, they may yet give all that a pass needs.
+        let mut own_runs = ledger.under_way.iter().filter(|(_, run)| run.is_own_search());
+        let is_due = ledger.is_closed && own_runs.all(|(number, _)| ledger.overtime.is_made_up_by(*number));
         let has_a_seed = self.wants_seeds() || ledger.repeats.iter().any(|it| it.replay.is_none());
-        ledger.is_closed
-            && has_time
-            && !is_stopped
-            && may_pass
-            && has_a_seed
-            && !tally.shortfalls(settings).is_empty()
+        is_due && has_time && !is_stopped && may_pass && has_a_seed && !tally.shortfalls(settings).is_empty()
     }
 }

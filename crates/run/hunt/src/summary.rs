@@ -36,6 +36,8 @@ pub struct Summary {
     pub simulator_problem: Option<String>,
     /// The first reason against a pass.
     pub reason: Option<String>,
+    /// The one for `verdict_of_new_failures`, if known failures hide that.
+    pub hidden_reason: Option<String>,
     /// The first one that more testing can make up for.
     pub shortfall: Option<String>,
     /// The first one that is no failure, no lead and no shortfall. No other run can make up for it.
@@ -115,6 +117,7 @@ impl Summary {
             simulator_problem: simulator_problem(result, facts).map(|why| clip(&why)),
             suspicion,
             reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
+            hidden_reason: result.hidden_reason().map(|(_, why)| clip(&why)),
             shortfall: run_verdict.reasons().iter().find(|it| it.is_shortfall()).map(|it| clip(&it.why)),
             vars: result.run.vars.clone(),
             seen,
@@ -134,6 +137,10 @@ impl Summary {
                 combinations: coverage.combinations.clone(),
             },
         }
+    }
+
+    pub fn has_found_nothing(&self) -> bool {
+        self.failures.is_empty() && self.leads.is_empty() && self.suspicion.is_none()
     }
 
     /// Whether the run rules out the hunt's pass by itself, even with `--allow-known`.

@@ -290,6 +290,53 @@ async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etc
     }
 }
 
+/// The earlier build showed the failure once in very many episodes, so it has changed.
+#[tokio::test]
+async fn as_root_a_runs_gate_outlives_its_key_in_etcd() {
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let finding = serde_json::json!({"signature": "register/corrupt-value", "runs": 1});
+    let earlier = serde_json::json!({"runs": 500, "episodes": 100_000, "findings": [finding]});
+    fs::write(fleet.folder.path("hunt.json"), earlier.to_string()).unwrap();
+    let flags =
+        ["--var=bug=corrupt-value:1/20", "--var=faults=", "--rate=200", "--duration=3s", "--against=."];
+    let run =
+        fleet.command("team-red", &["run", PLAN, "--seed=1"]).args(flags).stdout(Stdio::piped()).spawn();
+    let followed = result(run.unwrap());
+    let run = followed["run"]["id"].as_str().unwrap();
+    let gates = coordination::Dir::<Value>::new("gates");
+    fleet.access("team-red").team().unwrap().delete(&gates.key(run)).await.unwrap();
+
+    let attach =
+        fleet.command("team-red", &["fleet", "attach", run, "--allow-known", "--out=again"]).output();
+    let attached: Value = serde_json::from_str(&printed(attach.unwrap(), 1)).unwrap();
+    assert!(attached["against"]["changed"]["register/corrupt-value"].is_string(), "{}", attached["against"]);
+}
+
+#[tokio::test]
+async fn as_root_a_command_seals_no_record_whose_recorders_are_dead() {
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (user, run, store) = loaded(&fleet, "10m").await;
+    let roles = store.values(&Role::ALL).await.unwrap();
+    let process = |role: &Role| Process::with_arguments(&[run.as_str(), role.name.as_str()]);
+    let processes = Vec::from_iter(roles.iter().flat_map(process));
+    for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+        processes.iter().for_each(|process| _ = process.try_signal(signal));
+    }
+    let followed = result(user);
+    output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]));
+    let again = RunDir::at(fleet.folder.path("again"));
+    ["manifest.json", "manifest.spare.json"]
+        .iter()
+        .for_each(|it| _ = fs::remove_file(again.record().join(it)));
+    let Ok(on_disk) =
+        record::Record::open(&again.record()).unwrap().each(|_| Ok::<_, std::convert::Infallible>(()));
+    assert!(
+        on_disk.recorded > 0 && followed["record"]["recorded"] == on_disk.recorded,
+        "{}",
+        followed["record"]
+    );
+}
+
 /// Makes a whole run, and archives it again with no manifest of its record, after `change`. Then attaches to it.
 async fn attach_without_manifest(bug: &str, change: impl FnOnce(&RunDir)) -> Output {
     attach_without_manifest_with(&[], bug, change).await

@@ -242,6 +242,27 @@ async fn as_root_a_hunt_keeps_a_violation_that_it_cannot_archive() {
     }
 }
 
+#[tokio::test]
+async fn as_root_a_hunt_counts_a_pass_that_it_cannot_archive() {
+    let fleet = fleet_with(2, 1, &[("FAULTLINE_RESERVE", "1PB")]);
+    let result = result(spawn(&fleet, "team-red", "hunt plan.toml --for=1s --jobs=1"));
+    assert_eq!((&result["verdict"], &result["lost"]), (&json!("pass"), &json!(0)), "{result:#}");
+}
+
+#[tokio::test]
+async fn as_root_a_hunt_does_not_miss_a_machine_that_was_drained_before_it_went() {
+    let (fleet, command) = (fleet(3, 1), "hunt plan.toml --engine=real --for=1h --duration=1h --rate=50");
+    let (user, red) = (spawn(&fleet, "team-red", command), fleet.access("team-red"));
+    let Loan { hunt, .. } = loan_of(&red).await;
+    await_runs_under_way(&red, &hunt, 3).await;
+    let last = loan_of(&red).await.machines.pop().unwrap();
+    output(&mut fleet.command("operator", &["fleet", "drain", last.as_str(), "--wait"]));
+    fleet.agent(&last).signal(Signal::SIGKILL);
+    output(&mut fleet.command("team-red", &["fleet", "cancel", hunt.as_str()]));
+    let result = result(user);
+    assert_eq!((&result["preempted"], &result["missing_machines"]), (&json!(1), &json!([])), "{result:#}");
+}
+
 pub fn descendants(process: Process) -> Vec<Process> {
     process.children().into_iter().flat_map(descendants).chain([process]).collect()
 }

@@ -142,6 +142,10 @@ fn a_hunt_with_far_fewer_episodes_than_the_earlier_builds_does_not_pass() {
     std::fs::write(user_dir.path("hunt.json"), earlier.to_string()).unwrap();
     let hunt = user_dir.json("faultline hunt p.toml --for 1s --duration 4s --jobs 1 --against .", 5);
     assert_eq!(hunt["min_episodes"], 100);
+
+    user_dir.write("hunt.json", &hunt.to_string());
+    assert!(user_dir.run("faultline hunt p.toml --against . 2>&1", 2).contains("is invalid"));
+    assert!(user_dir.run("faultline hunt p.toml --against v1 2>&1", 2).contains("give --against the folder"));
 }
 
 #[test]
@@ -336,4 +340,25 @@ fn a_shrunk_failure_enters_the_corpus_under_the_limits_of_its_own_draw() {
     assert_ne!(hunt["findings"][0]["seed"], 1, "{hunt:#}");
     let corpus: Value = serde_json::from_str(&user_dir.text("corpus/corpus.json")).unwrap();
     assert_eq!(corpus["failures"][0]["limits"][0][0], 1, "{hunt:#}");
+}
+
+#[test]
+fn metrics_are_not_served_beyond_loopback_without_a_token() {
+    let said = user_dir().run("faultline hunt p.toml --for 1s --jobs 1 --metrics 0.0.0.0:0 2>&1", 2);
+    assert!(said.contains("FAULTLINE_METRICS_TOKEN"), "{said}");
+}
+
+/// The bug violates every key, so the keys that passed hold too few of the operations.
+#[test]
+fn every_output_says_why_allow_known_does_not_exit_with_0() {
+    let user_dir = user_dir();
+    user_dir.edit("p.toml", "keys = 20", "keys = 20\ndistribution = 'uniform'\nvary = false");
+    let known = format!("\n[[known_failures]]\nsignature = '{SIGNATURE}'\nnote = 'KV-7'");
+    user_dir.write("p.toml", &(user_dir.text("p.toml") + &known));
+    for (out, command) in [("hunt", "hunt --for 1s --jobs 1"), ("seeds", "run --seeds 2")] {
+        let flags = "p.toml --engine simulated --var bug=wrong-key:1/2 --allow-known";
+        let shown = user_dir.run(&format!("faultline {command} {flags} --out {out}"), 3);
+        let saved = ["summary.md", "junit.xml"].map(|name| user_dir.text(&format!("{out}/{name}")));
+        saved.iter().chain([&shown]).for_each(|text| assert!(text.contains("keys that passed"), "{text}"));
+    }
 }

@@ -312,6 +312,12 @@ impl<'a> Worker<'a> {
     fn note_saved(&mut self, number: u64, saved: Result<Saved>) {
         let state = match (self.saving.remove(&number), saved) {
             (Some(RunState::Finished { summary, .. }), Ok(saved)) => RunState::Finished { summary, saved },
+            (Some(RunState::Finished { summary, .. }), Err(error))
+                if summary.has_found_nothing() && !self.hunter.spec.settings.keep_all =>
+            {
+                warn!("run {number} found nothing, and is counted without its files: {error:#}");
+                RunState::Finished { summary, saved: Saved::Never }
+            }
             (_, saved) => RunState::Lost(saved.err().map(|error| format!("{error:#}")).unwrap_or_default()),
         };
         self.ended.insert(number, state);

@@ -29,8 +29,10 @@ const BUCKET_READERS_TRIED: usize = 2;
 impl Follower<'_> {
     /// `folder` is where the runs are examined.
     pub(super) async fn add_late_runs(&self, ledger: Ledger, folder: &Path) -> Result<Ledger> {
-        let RunsOnFleet { mut numbers, former_members, answered } =
+        let RunsOnFleet { mut numbers, former_members, mut answered } =
             runs_on_fleet(self.access, self.id, &ledger.runs_given_up()).await?;
+        let handed_over = ledger.tally.kept_by_unheard.iter().filter(|(_, kept)| kept.is_subset(&numbers));
+        answered.extend(handed_over.map(|(machine, _)| machine.clone()));
         numbers.retain(|number| ledger.tally.kept.iter().all(|kept| kept.name.number != *number));
         let mut hunt = Hunt::new(self.spec.settings.clone(), ledger);
         for number in numbers {
@@ -146,7 +148,15 @@ pub(super) struct RunsOnFleet {
     answered: BTreeSet<String>,
 }
 
-/// A machine that still has any of the runs that were `given_up` hands them in first.
+/// `None` if the machine does not answer. If it still has any of the runs that were `given_up`, it hands them in first.
+pub(super) async fn runs_on(agent: &Agent, given_up: &BTreeSet<u64>) -> Option<BTreeSet<u64>> {
+    if !given_up.is_empty() {
+        // A machine that is no longer lent refuses, and has kept its runs already.
+        agent.hand_in(given_up.clone()).await.ok();
+    }
+    agent.runs_of_hunt(false).await.inspect_err(|error| debug!("{error:#}")).ok()
+}
+
 pub(super) async fn runs_on_fleet(
     access: &Access,
     hunt: &RunId,
@@ -159,11 +169,7 @@ pub(super) async fn runs_on_fleet(
     former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
     let ask = async |machine| {
         let agent = Agent::new(access, hunt, machine);
-        if !given_up.is_empty() {
-            // A machine that is no longer lent refuses, and has kept its runs already.
-            agent.hand_in(given_up.clone()).await.ok();
-        }
-        let numbers = agent.runs_of_hunt(false).await.inspect_err(|error| debug!("{error:#}")).ok()?;
+        let numbers = runs_on(&agent, given_up).await?;
         Some((agent, numbers))
     };
     let machines = stream::iter(members.iter().chain(&former_members));

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::departures::Departures;
 use super::hunter::Hunter;
 use super::{Report, agent_id, machine_of};
 
@@ -38,6 +39,7 @@ pub struct Machines<'a> {
     reviewed: Instant,
     tasks: JoinSet<Done>,
     done: Vec<Done>,
+    departures: Departures,
 }
 
 struct Borrowed {
@@ -57,9 +59,10 @@ enum Done {
 
 impl<'a> Machines<'a> {
     pub async fn take_over(hunter: &'a Hunter, hunt: &mut Hunt) -> Result<Machines<'a>> {
-        let (share, tasks, done) = Default::default();
+        let (share, tasks, done, departures) = Default::default();
         let (asked, reviewed) = ((Instant::now(), 0), Instant::now());
-        let mut machines = Machines { hunter, share, borrower: None, asked, reviewed, tasks, done };
+        let mut machines =
+            Machines { hunter, share, borrower: None, asked, reviewed, tasks, done, departures };
         let (mut borrower, demand) = (hunter.borrower(), machines.demand(hunt));
         machines.take_in(borrower.take_share(&demand).await?, hunt);
         Ok(Machines { borrower: Some(borrower), ..machines })
@@ -119,6 +122,8 @@ impl<'a> Machines<'a> {
         }
         anyhow::ensure!(!self.is_cut_off(), "no other hunter has reported for {CUT_OFF_AFTER:?}");
         self.start_hunters(hunt);
+        let has_left = |agent: &str| self.share.values().all(|it| agent_id(&it.machine) != agent);
+        self.departures.review(self.hunter, hunt, has_left);
         let is_due = self.asked.0.elapsed() > SHARE_INTERVAL || hunt.demand() > self.asked.1;
         if let Some(mut borrower) = self.borrower.take_if(|_| is_due) {
             let demand = self.demand(hunt);

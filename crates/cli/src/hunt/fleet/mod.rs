@@ -8,6 +8,7 @@
 //! Only the coordinator holds a lease or writes to etcd regularly, so the load there does not grow with the runs.
 
 mod coordinator;
+pub mod departures;
 mod digest;
 mod follow;
 pub mod hunter;

@@ -72,3 +72,16 @@ fn starved_trials_are_made_again_and_use_none_of_the_time_for_shrinking() {
     let reduction = tally.reductions.values().next().unwrap();
     assert!(reduction.steps == Some(0) && reduction.fresh, "{reduction:?}");
 }
+
+#[test]
+fn the_starved_time_of_runs_that_pass_is_made_up_once_and_only_if_a_pass_needs_it() {
+    let runs = |min_episodes| {
+        let world = World::new(0, Settings { min_episodes, ..settings(100) }, 1, 0.0);
+        let (_, tally, conclusion) = world.run(|_, _| Fate::PassesStarved);
+        (tally.runs(), conclusion.verdict)
+    };
+    let calm = World::new(0, settings(100), 1, 0.0).run(|_, _| Fate::Passes).1.runs();
+    assert_eq!(runs(calm * EPISODES_A_RUN), (calm, Verdict::Pass));
+    assert_eq!(runs((calm + 4) * EPISODES_A_RUN).1, Verdict::Pass);
+    assert_eq!(runs(u64::MAX), (2 * calm, Verdict::Invalid));
+}
