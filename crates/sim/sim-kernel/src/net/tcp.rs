@@ -88,8 +88,8 @@ impl Kernel {
             end.waiting_since = self.now;
         }
         let limit = end.options.user_timeout().map_or(Nanos::MAX, |timeout| end.waiting_since + timeout);
-        end.retransmit_timer =
-            Some(self.timers.set(limit.min(self.now + end.timeout()), Timer::Retransmit(id)));
+        let timeout = end.timeout(self.network.links.round_trip(end));
+        end.retransmit_timer = Some(self.timers.set(limit.min(self.now + timeout), Timer::Retransmit(id)));
     }
 
     pub(crate) fn on_retransmit_timer(&mut self, id: EndId) {
@@ -233,8 +233,9 @@ impl Kernel {
     }
 
     fn receive_data(&mut self, id: EndId, data: Data) {
+        let queue = self.network.links.queue(&self.network.ends[&id]);
         let end = self.end_at(id);
-        let reaction = end.receive(data);
+        let reaction = end.receive(data, queue);
         if !end.incoming.is_empty() && end.owner == Owner::Nobody
             || reaction.events == READABLE && end.is_read_shut && end.is_write_shut()
         {
@@ -248,7 +249,14 @@ impl Kernel {
             self.acknowledge(id, false, reaction.saw_gap);
         }
         self.notify_owner(id, reaction.events);
-        if self.end_at(id).has_peers_fin && self.end_at(id).is_fin_acknowledged() {
+        if self.end_at(id).is_fin_acknowledged() {
+            self.end_linger(id);
+        }
+        let end = &self.network.ends[&id];
+        if end.has_peers_fin && end.is_fin_acknowledged() {
+            if end.is_first_to_close && id.is_accepted() {
+                self.nodes[end.node].ports.begin_time_wait(end, self.now);
+            }
             self.close_end(id, 0);
         }
     }
@@ -271,6 +279,7 @@ impl Kernel {
 
     /// Ends the connection, and sends nothing. What has been received can still be read.
     fn close_end(&mut self, id: EndId, error: i32) {
+        self.end_linger(id);
         let Some(end) = self.network.ends.get_mut(&id) else { return };
         self.timers.cancel(&mut end.retransmit_timer);
         self.timers.cancel(&mut end.idle_timer);
@@ -294,7 +303,7 @@ impl Kernel {
         self.on_idle_timer(id);
     }
 
-    fn ends_of(&self, node: NodeIndex) -> impl Iterator<Item = (EndId, &End)> {
+    pub(super) fn ends_of(&self, node: NodeIndex) -> impl Iterator<Item = (EndId, &End)> {
         self.network.ends.iter().filter(move |(_, end)| end.node == node).map(|(&id, end)| (id, end))
     }
 
