@@ -333,7 +333,7 @@ class Watches(Machine):
         self.watches: dict[str, Json] = {}
         self.updated_at: dict[int, float] = {}
         self.unannounced: set[int] = set()
-        self.refused_reads: dict[int, tuple[int, float]] = {}
+        self.refused_reads: dict[tuple[int, int], tuple[int, float]] = {}
 
     def update(self, events: list[Json], args: Json) -> Json:
         if "refuses-deletes" in self.modes and args["deletes"]:
@@ -359,11 +359,12 @@ class Watches(Machine):
         if "no-reads" in self.modes:
             raise Refusal("failed")
         if "refuses-five-reads" in self.modes:
-            # Only a client that insists is answered: one read at each node is too few.
-            count, last = self.refused_reads.pop(id(events), (0, 0.0))
-            count = count if self.now - last < 0.05 else 0
+            # Only a client that insists is answered: one read at each node is too few. Its tries take
+            # their turns at the plan's rate, so it is an update or a long pause that ends them.
+            count, last = self.refused_reads.pop((id(events), len(events)), (0, 0.0))
+            count = count if self.now - last < 0.5 else 0
             if count < 5:
-                self.refused_reads[id(events)] = (count + 1, self.now)
+                self.refused_reads[id(events), len(events)] = (count + 1, self.now)
                 raise Refusal("failed")
         if "n3-forgets-idle-keys" in self.modes and self.request["at"] == 3:
             # A group that had been idle for 1.5 s at the restart has retired.
