@@ -15,9 +15,11 @@
 
 mod abandoned;
 mod abilities;
+mod account;
 mod announcements;
 mod availability;
 mod checking;
+mod deadline;
 mod disk_needs;
 mod disk_room;
 mod drain;
@@ -29,7 +31,6 @@ mod false_starts;
 mod final_reads;
 mod first_start;
 mod idle;
-mod incidents;
 mod last_retries;
 mod machine_polls;
 mod machines;
@@ -53,10 +54,13 @@ mod shares;
 mod simulation;
 mod standby;
 mod startup;
+mod starvation;
 mod status;
 mod submission;
 mod supervisor;
+mod suspensions;
 mod unanswered;
+mod unsent_load;
 mod world;
 
 use anyhow::{Context, Result};
@@ -129,6 +133,7 @@ async fn lead(run: Run) -> Result<()> {
         never = Box::pin(run.mark_prefixes()) => match never {},
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
+        never = Box::pin(run.watch_starvation()) => match never {},
         never = run.watch_availability() => match never {},
         Err(error) = run.watch_disk_room() => Err(error),
         ended = Box::pin(run.run_phases()) => ended,

@@ -24,6 +24,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeou
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Settings;
+use crate::availability::limit_clock::LimitClock;
 use crate::availability::waits::{FinalRequest, Outcome};
 use crate::engine::client_pool::Pool;
 use crate::engine::context::WorkerContext;
@@ -121,6 +122,15 @@ impl WorkerPool {
 
     pub fn final_reads_timeout(&self, plan: &plan::Plan) -> Duration {
         self.worker_context.final_reads_timeout(plan)
+    }
+
+    /// That of each request of a source.
+    pub fn timeout(&self, is_final: bool) -> Duration {
+        if is_final { self.final_timeout } else { self.worker_context.timeout }
+    }
+
+    pub fn limit_clock(&self) -> Arc<LimitClock> {
+        self.worker_context.limit_clock.clone()
     }
 
     pub fn scoreboard(&self) -> &Scoreboard {
@@ -324,7 +334,7 @@ impl WorkerPool {
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             is_repeatable_write: source.can_repeat_write(&started.job),
-            timeout: if source.is_final() { self.final_timeout } else { self.worker_context.timeout },
+            timeout: self.timeout(source.is_final()),
             started,
         }
     }
