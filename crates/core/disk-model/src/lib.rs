@@ -26,7 +26,7 @@ pub use errno::{Errno, Result};
 pub use faults::{DiskFault, DiskFaultKind, DiskOperation, FaultMet};
 pub use filesystem::{
     Attributes, BLOCK, BegunSync, Edit, FileSystem, Ino, Inode, Inodes, Kind, LostWrite, MAX_NAME, ROOT,
-    Record, Seq,
+    Record, SECTOR, Seq,
 };
 pub use handles::Handle;
 pub use operation::{Event, Operation, When};

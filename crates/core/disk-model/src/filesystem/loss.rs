@@ -12,7 +12,8 @@ use super::contents::Change;
 use super::image::BLOCK;
 use crate::{Persistence, Survival};
 
-const SECTOR: u64 = 512;
+/// The least that a drive writes, and so the least alignment that `O_DIRECT` needs.
+pub const SECTOR: u64 = 512;
 
 /// A pattern of loss. Each pattern hides bugs that another shows, so each power loss draws one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -30,6 +30,7 @@ pub use self::durability::BegunSync;
 pub use self::image::BLOCK;
 use self::image::Image;
 pub use self::inode::{Attributes, Inode, Kind};
+pub use self::loss::SECTOR;
 pub use self::lost_write::LostWrite;
 use self::lost_write::SyncedWrites;
 pub use self::names::Edit;

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
-use disk_model::{Attributes, BLOCK, Errno, Ino, Kind, MAX_NAME, Operation, Result};
+use disk_model::{Attributes, BLOCK, Errno, Ino, Kind, MAX_NAME, Operation, Result, SECTOR};
 use fuser::{
     FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectory,
@@ -19,6 +19,7 @@ use fuser::{
 };
 
 use super::storage::{HostFiles, since_1970};
+use super::sync_writes::SyncWrites;
 use super::{Disk, Shared};
 use crate::health::low_space;
 use crate::lock;
@@ -27,7 +28,7 @@ const TTL: Duration = Duration::from_secs(24 * 3600);
 
 type FileSystem = disk_model::FileSystem<HostFiles>;
 
-pub struct Server(pub Arc<Shared>);
+pub struct Server(pub Arc<Shared>, pub SyncWrites);
 
 /// What a request is about: an inode, or a name in a directory.
 enum Subject<'a> {
@@ -86,7 +87,8 @@ impl Server {
         reply: impl FnOnce(Result<()>) + Send + 'static,
     ) {
         let (mut disk, operation) = self.begin(request, verb, &[Subject::Inode(ino)]);
-        if let Some(due) = disk.sync(operation, ino.0, handle.0, Box::new(reply)) {
+        let offsets = self.1.take_range(handle.0, request.pid());
+        if let Some(due) = disk.sync_range(operation, ino.0, offsets, handle.0, Box::new(reply)) {
             self.0.alarm.bring_forward(disk.node.began + due);
         }
     }
@@ -306,15 +308,23 @@ impl Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        let is_mapped = origin.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let is_direct = !is_mapped && flags.0 & libc::O_DIRECT != 0;
+        if is_direct && !(offset | data.len() as u64).is_multiple_of(SECTOR) {
+            return reply.error(code(Errno::EINVAL));
+        }
         let (mut disk, operation) = self.begin(request, "write", &[Subject::Inode(ino)]);
-        let written = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        let written = match is_mapped {
             true => disk.write_mapped(&operation, ino.0, offset, data),
             false => disk.write(&operation, ino.0, offset, data),
         };
-        let is_cached = disk.has_power()
-            && !origin.contains(WriteFlags::FUSE_WRITE_CACHE)
-            && flags.0 & libc::O_DIRECT == 0;
+        let is_cached = disk.has_power() && !is_mapped && !is_direct;
         let unwritten = offset + written.unwrap_or(0) as u64..offset + data.len() as u64;
+        if is_direct {
+            disk.fs.note_sent_to_drive(ino.0);
+        } else if is_cached && flags.0 & libc::O_DSYNC != 0 {
+            self.1.note(handle.0, request.pid(), offset..unwritten.start);
+        }
         drop(disk);
         let finish = move |outcome: Result<()>| match outcome.and(written) {
             Ok(count) => reply.written(count as u32),

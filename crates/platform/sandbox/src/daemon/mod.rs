@@ -11,6 +11,7 @@ mod node;
 pub mod protocol;
 mod refusal;
 mod storage;
+mod sync_writes;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -93,8 +94,12 @@ fn obey(
             let device = init.take_descriptor()?;
             disk.forget_handles();
             disk.node.alert(&Alert::Mounted, &[device.as_fd()]);
-            let server =
-                Session::from_fd(fuse::Server(shared.clone()), device, SessionACL::All, Config::default())?;
+            let server = Session::from_fd(
+                fuse::Server(shared.clone(), Default::default()),
+                device,
+                SessionACL::All,
+                Config::default(),
+            )?;
             *lock(&shared.refusals.kernel) = Some(server.notifier());
             *session = Some(thread::spawn(move || server.run()));
         }

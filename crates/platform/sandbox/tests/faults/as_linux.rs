@@ -116,6 +116,27 @@ fn assert_power_loss_leaves(disk: Disk, write: impl Fn(&Shell), read: &str, expe
 }
 
 #[test]
+fn as_root_a_write_with_o_dsync_saves_only_its_own_pages() {
+    let write = |shell: &Shell| {
+        shell.run(&format!("{}; {}; sync log .", write_page(0, 'a'), write_page(1, 'a')));
+        shell.run(&format!("{}; {} oflag=dsync", write_page(0, 'b'), write_page(1, 'c')));
+    };
+    for disk in both_disks() {
+        assert_power_loss_leaves(disk, write, PAGES, "0 a c", "0 b c");
+    }
+}
+
+#[test]
+fn as_root_a_direct_write_must_be_aligned() {
+    for disk in both_disks() {
+        let shell = Shell::on(disk);
+        let write =
+            |bytes| shell.run(&format!("dd if=/dev/zero of=log bs={bytes} count=1 oflag=direct status=none"));
+        assert!(write(100).contains("Invalid argument") && write(4096).trim() == "0", "{disk:?}");
+    }
+}
+
+#[test]
 fn as_root_a_flush_saves_the_first_start_on_either_disk() {
     let write = |shell: &Shell| {
         shell.run("mkdir db; echo first > db/snapshot");

@@ -1,6 +1,6 @@
 //! Reading, writing and resizing files that have a path.
 
-use disk_model::Kind;
+use disk_model::{Kind, SECTOR};
 use libc::*;
 use sim_protocol::NodeIndex;
 
@@ -13,8 +13,6 @@ use crate::files::{self, Transfer};
 
 /// The most that one read of a device, or one of the supervisor's, returns.
 const PIECE_BYTES: u64 = 1 << 20;
-/// The least alignment that any drive needs for `O_DIRECT`.
-const SECTOR_BYTES: u64 = 512;
 
 impl Kernel {
     /// Reads for the kernel itself, so no fault applies.
@@ -56,7 +54,7 @@ impl Kernel {
     /// Whether the transfer bypasses the page cache. As on ext4, one that is not aligned for that fails.
     fn is_direct(&self, transfer: &Transfer, inode: Inode, offset: u64) -> Outcome<bool> {
         let is_direct = self.files[transfer.file].flags & O_DIRECT != 0 && inode.volume == Volume::Disk;
-        let is_aligned = offset.is_multiple_of(SECTOR_BYTES) && transfer.buffers.are_aligned_to(SECTOR_BYTES);
+        let is_aligned = offset.is_multiple_of(SECTOR) && transfer.buffers.are_aligned_to(SECTOR);
         ensure(!is_direct || is_aligned, EINVAL).map(|()| is_direct)
     }
 
