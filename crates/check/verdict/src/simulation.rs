@@ -2,7 +2,8 @@
 //!
 //! The rules are the same, and a violation stands. But a small mistake of the emulator looks like a crash or a hang of the
 //! store. So a store failure is only a lead, which rules out a pass, until a control has cleared the emulator.
-//! A control clears only what it used: it says nothing of a missing file that none of its programs looked for.
+//! A control clears only what it used: it says nothing of a missing file that none of its programs looked for, and nothing of
+//! the simulator's faults. The result says so.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -86,6 +87,12 @@ pub(crate) fn qualify(result: &mut RunResult, facts: &Facts) {
     result.run_verdict.note(
         "The run was simulated, so it says nothing of overload, latency, clock skew or the kernel's own behaviour.",
     );
+    if !result.store_failures.is_empty() {
+        result.run_verdict.note(
+            "The store passed a simulated run with no faults, which does not test the simulator's faults. To rule those \
+             out, run schedule.toml with --engine real.",
+        );
+    }
     match facts.simulation {
         Some(SimulationFacts { is_repeatable: Some(false), .. }) => result
             .run_verdict

@@ -216,7 +216,7 @@ async fn control(
     {
         return Ok((Verdict::Pass, earlier.missing_files.clone()));
     }
-    options.say("running the store with no faults, to rule the simulator out");
+    options.say("running the store with no faults, to see whether it fails without them too");
     let control = RunDir::at(run_dir.folder().join(CONTROL_FOLDER));
     let inputs = Inputs::new(BUILD, plan, OnFailure::Stop);
     let verdict =

@@ -206,6 +206,8 @@ fn a_simulated_crash_rules_out_a_pass_and_is_blamed_only_after_a_control_has_pas
             [result.failures.len(), result.store_failures.len(), 1 - result.leads.len()],
             [is_blamed; 3]
         );
+        let notes = result.run_verdict.notes().join(" ");
+        assert_eq!(notes.contains("does not test the simulator's faults"), expected == StoreFailure);
     }
 }
 
