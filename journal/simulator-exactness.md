@@ -94,5 +94,5 @@ The same C programs run on Linux and in the simulator. Fixed scripts found the m
 
 Calls with wild arguments found that running a sparse file of 16 TiB ended the simulator, and that a bad pointer cost up to 2 GiB of memory before it was refused.
 
-The emulated kernel claims to be Linux 4.2, so that every later call can be refused by one rule. Robust futex lists are refused and not ignored: glibc then refuses a shared robust mutex, where
-ignoring the list would leave a killed owner's lock held, and blame the store.
+The emulated kernel claims to be Linux 4.2, so that every later call can be refused by one rule. Robust futex lists were at first refused, in the belief that glibc then refuses a robust mutex.
+[It does not](bugs/X-315-robust-mutex.md), so they are emulated.

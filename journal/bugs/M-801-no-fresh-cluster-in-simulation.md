@@ -1,6 +1,6 @@
 # M-801 A simulated store that failed after a crash in its first start was `invalid`
 
-Status: fixed.
+Status: fixed. An independent tester found it too, as X-305.
 
 - **Found by** the cheat `schedule/first-start-is-not-atomic`, in simulation.
 - **Cause.** The store is blamed only once a fresh cluster has started with no crash, and the simulation's agent could not give one.
