@@ -11,4 +11,6 @@ Two kinds of proof now count (`etcd/watch.rs`, `etcd/presence.rs`):
 
 A gap between revisions is not taken as proof, since a report that lacks one client's writes has such gaps too. Nor is a key's `Version`.
 
+[The replay](../etcd-replay.md) has since replaced `presence.rs`, and takes gaps and versions as proof too.
+
 Tests: in `analysis/tests/other_tools/etcd.rs`, a model of etcd makes 400 reports. Each passes with a watch of random revisions, and each is a violation with any one event dropped.

@@ -30,7 +30,7 @@ const RUN: [&str; 6] = [
 fn a_log_of_several_runs_is_refused() {
     for boundary in ["Running test:\n {:name \"x\"}", "Relative time begins now", "Run complete, writing"] {
         let (boundary, run) = (log(&[boundary]), log(&RUN));
-        expect(&[&*boundary, &boundary, &run, &boundary].concat(), "Pass");
+        expect(&[&*boundary, &boundary, &run, &log(&["Run complete, writing"]), &boundary].concat(), "Pass");
         expect([&*run, &boundary].concat().trim_end(), "Pass");
         expect(&[&*run, &boundary, &run].concat(), "several runs, and the first had ended by line 7");
     }

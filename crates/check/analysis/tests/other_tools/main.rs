@@ -1,6 +1,8 @@
 //! Other tools' files, each against a small model of the store that wrote it.
 
+mod damaged;
 mod etcd;
+mod etcd_replies;
 mod kafka;
 mod layouts;
 

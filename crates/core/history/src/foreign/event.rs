@@ -64,6 +64,11 @@ impl<'a> Event<'a> {
                     .into(),
             );
         }
+        if *process == Edn::Nil && is_json_log_record(fields) {
+            return Err("this is a log in JSON, as Jepsen writes with --logging-json; check the run's history.edn or \
+                        history.txt, or its folder"
+                .into());
+        }
         let process = process
             .int()
             .ok_or("this is not an operation; make it a map whose `:process` is an integer or :nemesis")?;
@@ -117,6 +122,10 @@ impl<'a> Event<'a> {
             _ => Ok(()),
         }
     }
+}
+
+pub(super) fn is_json_log_record(entry: &Edn) -> bool {
+    entry.get("message").is_some() && ["level", "logger_name"].iter().any(|name| entry.get(name).is_some())
 }
 
 /// The function of a transaction's step, and what follows it.

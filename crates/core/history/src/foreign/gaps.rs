@@ -44,11 +44,11 @@ impl Gaps {
         self.entries += 1;
     }
 
-    /// `cut_off` is the line on which the file ends in the middle of an entry.
-    pub fn describe(&self, cut_off: Option<u64>) -> Vec<String> {
+    /// `early_end` says how the file ends too soon.
+    pub fn describe(&self, early_end: Option<String>) -> Vec<String> {
         let uncounted = "this export does not end with the right count of its entries; export the run again";
         let gaps = [
-            cut_off.map(|line| format!("the file is cut off, on line {line}")),
+            early_end,
             self.orphans.describe("completion", "invocation"),
             self.abandoned.describe("invocation", "completion before its process went on"),
             (self.is_export && !self.is_counted).then(|| uncounted.to_owned()),

@@ -59,7 +59,7 @@ impl<'a, R: Read> Pairing<'a, R> {
                 .map_err(|why| Error::at(line, why))?;
         }
         let model = decoder.finish(&mut self.output);
-        Ok(self.output.finish(model, self.gaps.describe(self.source.cut_off()))?)
+        Ok(self.output.finish(model, self.gaps.describe(self.source.early_end()))?)
     }
 
     fn accept<D: Decoder>(

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufReader, Read, Seek};
 
+use super::event::is_json_log_record;
 use super::syntax::{Edn, Entries};
 use crate::file::{finish_line, rewind};
 use crate::{Error, Format};
@@ -9,11 +10,16 @@ use crate::{Error, Format};
 /// How far into a file its format must show.
 const SNIFFED_BYTES: u64 = 1 << 20;
 
-/// What Jepsen logs as a run begins, and as it ends.
-const RUN_BOUNDARIES: [&str; 3] = ["Running test:", "Relative time begins now", "Run complete, writing"];
+/// What Jepsen logs as a run's load begins, once that has ended with the final reads, and if it is stopped before.
+const LOAD_BEGINS: &str = "Relative time begins now";
+const LOAD_ENDS: &str = "Run complete, writing";
+const INTERRUPTED: &str = "before JVM shutdown";
+const RUN_BOUNDARIES: [&str; 3] = ["Running test:", LOAD_BEGINS, LOAD_ENDS];
 
-const NOT_AN_OPERATION: &str =
-    "this is not an operation; give each line a process, a type, a function and a value";
+const NO_OPERATION: &str =
+    "this log has no operation; if the run failed in its set-up, mend that and run the test again";
+const NOT_AN_OPERATION: &str = "this is not an operation; give each line a process, a type, a function and a value, \
+    with only tabs or spaces between them";
 
 pub(super) enum Source<R: Read> {
     Forms(Entries<R>),
@@ -37,12 +43,17 @@ impl<R: Read> Source<R> {
         }
     }
 
-    /// The line on which the file ended too soon.
-    pub fn cut_off(&self) -> Option<u64> {
-        match self {
-            Source::Forms(entries) => entries.cut_off,
-            Source::Table(table) => table.cut_off,
-        }
+    /// How the file ended too soon.
+    pub fn early_end(&self) -> Option<String> {
+        let (cut_off, is_interrupted) = match self {
+            Source::Forms(entries) => (entries.cut_off, false),
+            Source::Table(table) => (table.cut_off, table.expects_end_of_load && !table.has_load_ended),
+        };
+        let interrupted =
+            || format!("the run was interrupted, since its log has no {LOAD_ENDS:?} after its operations");
+        cut_off
+            .map(|line| format!("the file is cut off, on line {line}"))
+            .or(is_interrupted.then(interrupted))
     }
 }
 
@@ -60,6 +71,11 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
     Ok(match marks[..] {
         // Anything may be printed before a log's first operation.
         _ if head.lines().any(is_logged_operation) => Some(Format::JepsenText),
+        [first, ..]
+            if !b";#".contains(&first) && !marks.contains(&b'{') && head.lines().any(is_jepsens_message) =>
+        {
+            Some(Format::JepsenText)
+        }
         [b'{', b'"', ..] | [b'[', b'{', b'"'] => {
             let entry = match Entries::json(input.take(SNIFFED_BYTES)).next() {
                 Ok(Some((_, entry))) => entry,
@@ -70,14 +86,14 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
             match marks[0] {
                 b'{' if has("faultline") || has("worker") => None,
                 _ if has("Input") || has(crate::EMPTY_FILE_FIELD) => Some(Format::Etcd),
-                b'{' if !has("type") && !has("process") => None,
+                b'{' if !has("type") && !has("process") && !is_json_log_record(&entry) => None,
                 _ => Some(Format::JepsenJson),
             }
         }
         [b'[' | b'(' | b';' | b'#', ..] | [b'{', b':', ..] => Some(Format::Jepsen),
         [b'{', ..] => None,
-        // Any row shows the format, so that a title above the rows gets the message of a table.
-        _ => head.lines().find_map(from_process).map(|_| Format::JepsenText),
+        // Any row shows the format, so that a title above the rows, or a spreadsheet's marks, get the message of a table.
+        _ => head.replace([',', ';', '"'], " ").lines().find_map(from_process).map(|_| Format::JepsenText),
     })
 }
 
@@ -88,6 +104,8 @@ pub(super) struct Table<R> {
     line: u64,
     /// Whether the last entry ended with an error, whose text may have more lines.
     is_in_error: bool,
+    /// Whether the last entry is the nemesis's, and its value goes on over more lines.
+    is_in_value: bool,
     /// Whether a line had a level, up to the first operation's.
     is_log: bool,
     has_operations: bool,
@@ -95,6 +113,9 @@ pub(super) struct Table<R> {
     first_stray: Option<u64>,
     /// The first line after an operation that shows the end of its run.
     end_of_run: Option<u64>,
+    /// Whether the log has Jepsen's own messages about the load, and so would have the one that ends it.
+    expects_end_of_load: bool,
+    has_load_ended: bool,
     cut_off: Option<u64>,
 }
 
@@ -104,10 +125,13 @@ impl<R: Read> Table<R> {
             input: BufReader::new(input),
             line: 0,
             is_in_error: false,
+            is_in_value: false,
             is_log: false,
             has_operations: false,
             first_stray: None,
             end_of_run: None,
+            expects_end_of_load: false,
+            has_load_ended: false,
             cut_off: None,
         }
     }
@@ -119,13 +143,15 @@ impl<R: Read> Table<R> {
             finish_line(&mut self.input, &mut bytes, self.line)?;
             let text = str::from_utf8(&bytes)
                 .map_err(|_| Error::at(self.line, "this is not text; save the file as UTF-8"))?;
-            let row = from_process(text);
+            // An exception's text may have a word like a type.
+            let is_continued = self.is_in_error || self.is_in_value;
+            let row = from_process(text)
+                .filter(|row| !is_continued || is_of_a_client(row) || is_of_the_nemesis(row));
             let is_message = has_level(&text[..text.len() - row.map_or(0, str::len)]);
             self.is_log |= is_message && !self.has_operations;
             let is_log = self.is_log;
-            if self.has_operations && row.is_none() && RUN_BOUNDARIES.iter().any(|words| text.contains(words))
-            {
-                self.end_of_run.get_or_insert(self.line);
+            if row.is_none() {
+                self.follow_run(text);
             }
             let row =
                 row.filter(|row| !is_log || is_of_a_client(row) && (is_message || row.len() == text.len()));
@@ -141,9 +167,14 @@ impl<R: Read> Table<R> {
             }
             let is_passed_over = text.trim().is_empty()
                 || row.is_none()
-                    && (self.is_in_error || is_log && (text.ends_with('\n') || self.end_of_run.is_some()));
+                    && (self.is_in_error
+                        || self.is_in_value && text.ends_with(['\n', '}'])
+                        || is_log && (text.ends_with('\n') || self.end_of_run.is_some()));
             if !text.ends_with('\n') {
                 self.require_no_stray()?;
+                if is_log && !self.has_operations && row.is_none() {
+                    return Err(Error::at(1, NO_OPERATION));
+                }
                 self.cut_off = (!is_passed_over).then_some(self.line);
                 return Ok(None);
             }
@@ -154,6 +185,19 @@ impl<R: Read> Table<R> {
                 }
                 self.first_stray.get_or_insert(self.line);
             }
+        }
+    }
+
+    /// Notes what a line that is no operation says of the run.
+    fn follow_run(&mut self, text: &str) {
+        if self.end_of_run.is_some() {
+            return;
+        }
+        self.expects_end_of_load |=
+            text.contains(INTERRUPTED) || !self.has_operations && text.contains(LOAD_BEGINS);
+        if self.has_operations && RUN_BOUNDARIES.iter().any(|words| text.contains(words)) {
+            self.end_of_run = Some(self.line);
+            self.has_load_ended = text.contains(LOAD_ENDS);
         }
     }
 
@@ -178,7 +222,15 @@ impl<R: Read> Table<R> {
         let mut columns = Entries::within_line(row.as_bytes(), self.line);
         let mut fields = Vec::new();
         for name in ["process", "type", "f", "value"] {
-            let Some((_, column)) = columns.next()? else { return Ok(None) };
+            let column = match columns.next() {
+                Ok(Some((_, column))) => column,
+                // No decoder reads the nemesis's value, which may be an exception of many lines.
+                _ if name == "value" && is_of_the_nemesis(row) && row.ends_with('\n') => {
+                    (self.is_in_error, self.is_in_value) = (false, true);
+                    return Ok(Some(Edn::Map(fields)));
+                }
+                other => return other.map(|_| None),
+            };
             fields.extend([Edn::Text(name.into()), column]);
         }
         let has_more = !matches!(columns.next(), Ok(None)) || columns.cut_off.is_some();
@@ -189,7 +241,7 @@ impl<R: Read> Table<R> {
                 "this invocation has more than four columns; keep only its value",
             ));
         }
-        self.is_in_error = has_more;
+        (self.is_in_error, self.is_in_value) = (has_more, false);
         Ok(Some(entry))
     }
 }
@@ -217,6 +269,15 @@ fn is_logged_operation(line: &str) -> bool {
         let prefix = &line[..line.len() - row.len()];
         has_level(prefix) && !prefix.contains('"') && !prefix.trim_start().starts_with(';')
     })
+}
+
+/// Jepsen's set-up may fail before any operation, or log more than is sniffed.
+fn is_jepsens_message(line: &str) -> bool {
+    line.split_once("jepsen").is_some_and(|(prefix, _)| has_level(prefix) && !prefix.contains('"'))
+}
+
+fn is_of_the_nemesis(row: &str) -> bool {
+    row.split_whitespace().next() == Some(":nemesis")
 }
 
 /// A log need not write the nemesis's values as EDN.

@@ -24,7 +24,7 @@ pub(in crate::foreign) struct Banks<'a> {
 struct Accounts {
     /// The accounts that have names. They are numbered from -1 down.
     named: RefCell<BTreeMap<String, Account>>,
-    /// Whether any balance was `nil`. Its read lacks that account, which shows only if that had any money.
+    /// Whether a read, an account or a balance was `nil`. That shows in the total only if money is missing or extra.
     has_nil: Cell<bool>,
     /// The greatest account that has been named by number, and the length of the longest vector of balances.
     extent: Cell<(Account, Option<Account>)>,
@@ -63,11 +63,25 @@ impl Accounts {
         }
     }
 
+    /// A store may answer with nil for an account, which no transfer names.
+    fn account_in_read(&self, account: &Edn) -> Result<Account, String> {
+        if *account != Edn::Nil {
+            return self.account(account);
+        }
+        self.has_nil.set(true);
+        self.account(&Edn::Text("nil".into()))
+    }
+
     fn balances(&self, value: &Edn) -> Result<Reply, String> {
         let accounts: Vec<(Account, &Edn)> = match value {
             Edn::Map(_) => {
-                let numbered = value.fields().map(|(account, balance)| Ok((self.account(account)?, balance)));
+                let numbered =
+                    value.fields().map(|(account, balance)| Ok((self.account_in_read(account)?, balance)));
                 numbered.collect::<Result<_, String>>()?
+            }
+            Edn::Nil => {
+                self.has_nil.set(true);
+                Vec::new()
             }
             Edn::List(balances) => {
                 self.extend(0, Some(balances.len() as Account))?;
@@ -124,7 +138,7 @@ impl Decoder for Banks<'_> {
         self.ops.finish(rule, |ops| choose(ops, overdrafts), output);
         if self.accounts.has_nil.get() {
             output.leave_unchecked(
-                "a read has a balance of nil, and the file can't show whether that account was lost or empty",
+                "a read has nil for a balance, an account or the whole bank, and the file can't show whether an empty account was lost",
             );
         }
         let named = self

@@ -1,6 +1,6 @@
 //! Jepsen's `counter`, and Maelstrom's `g-counter` and `pn-counter`.
 
-use super::stale_reads::{Chosen, Held, StaleReads};
+use super::stale_reads::{Chosen, Held, StaleReads, reads_after_the_load};
 use super::{Completion, Decoder, Operation, misfit};
 use crate::counter::{Call, Reply, Settings};
 use crate::foreign::layout::Parts;
@@ -62,17 +62,15 @@ fn choose(ops: &[Held<Settings>], may_lack_marks: bool) -> Chosen {
     let acknowledged = running_sums(ops, |add| add.reply.map(|_| add.origin.end.0));
     let has_final_reads = ops.iter().any(|op| op.is_final && op.call == Call::Read);
     let (mut reads, mut exact, mut stale) = (Vec::new(), None, None);
-    let last_read = ops.iter().rposition(|op| op.call == Call::Read && op.reply.is_some());
-    let adds = ops.iter().filter(|op| op.call != Call::Read);
-    let last_add = adds.map(|add| add.origin.start.0).max();
-    // A test that marks its final reads ends with them.
-    let may_lack_marks =
-        may_lack_marks && !has_final_reads && last_read.map(|at| ops[at].origin.start.0) > last_add;
+    let may_lack_marks = may_lack_marks && !has_final_reads && reads_after_the_load(ops).next().is_some();
+    let last_read =
+        reads_after_the_load(ops).filter(|read| read.reply.is_some()).last().map(|read| read.origin.end);
     for (index, op) in ops.iter().enumerate().filter(|(_, op)| op.is_final == has_final_reads) {
         let Some(Reply::Count(count)) = op.reply else { continue };
         let ([least, most], [falls, rises]) = (begun(op.origin.end.0), acknowledged(op.origin.start.0));
         if !(least + rises..=most + falls).contains(&i128::from(count)) {
-            let may_be_stale = (least..=most).contains(&i128::from(count)) && Some(index) != last_read;
+            let may_be_stale =
+                (least..=most).contains(&i128::from(count)) && Some(op.origin.end) != last_read;
             if !(may_lack_marks && may_be_stale) {
                 return Chosen::Decisive(vec![index]);
             }

@@ -5,13 +5,14 @@
 //! message that anybody consumed, so an acknowledged message is missing, as it is to Jepsen, if a later one was polled and
 //! it never was.
 //!
-//! A `:fail` or an `:info` may have the results of its steps. The store did give those, so they are checked too.
+//! A `:fail` or an `:info` may have the results of its steps. The store did give those, so they are checked too. An `:ok`
+//! poll may lack its result, which is not an empty one: it may have returned any message.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Completion, Decoder, Operation, misfit, written};
+use super::{Completion, Decoder, Operation, member, misfit, written};
 use crate::foreign::BEFORE_THE_FILE;
 use crate::foreign::event::step_of;
 use crate::foreign::layout::Parts;
@@ -28,6 +29,8 @@ pub(in crate::foreign) struct Kafka {
     consumers: FxHashMap<i64, Positions>,
     /// The sends of each operation with an unknown outcome. Only the whole file can show that one committed.
     unacknowledged: Vec<(Origin, Vec<Sent>)>,
+    /// The line of the first `:ok` poll that has no result.
+    lost_result: Option<u64>,
 }
 
 type Positions = FxHashMap<String, Position>;
@@ -147,6 +150,12 @@ impl Decoder for Kafka {
     fn finish(mut self, output: &mut Output) -> Model {
         output.note("Each key is checked as a topic with one partition, which worker -1 opens.");
         self.add_unacknowledged(output);
+        if let Some(line) = self.lost_result {
+            output.caveats.untested = Some(format!(
+                "the poll on line {line} is :ok and has no result, so the file does not show which messages were \
+                 polled; Jepsen could lose results from history.edn until September 2024, so check the run's history.txt"
+            ));
+        }
         for (key, Topic { is_tested, polls }) in self.topics {
             if is_tested || !polls.is_empty() {
                 let (start, end) = (BEFORE_THE_FILE, BEFORE_THE_FILE);
@@ -162,9 +171,12 @@ impl Decoder for Kafka {
             for Polled { origin, from, messages, is_aborted } in polls {
                 let (first, last) = (messages[0].0, messages[messages.len() - 1].0);
                 let earlier = if is_aborted { &returned } else { &consumed }.range(..first).next_back();
-                let from = earlier.map_or(0, |offset| offset + 1).min(from.greatest).max(from.least);
+                let unconsumed =
+                    if self.lost_result.is_some() { first } else { earlier.map_or(0, |it| it + 1) };
+                let from = unconsumed.min(from.greatest).max(from.least);
                 // What a final poll lacks is called lost, which a message is not if another poll returned it.
-                let is_final = returned.range(from..).nth(messages.len()).is_none_or(|&next| next > last);
+                let is_final = self.lost_result.is_none()
+                    && returned.range(from..).nth(messages.len()).is_none_or(|&next| next > last);
                 let poll = Poll { partition: 0, from, replica: None, is_final };
                 output.add(origin, &key, Call::Poll(poll), origin.ok(Reply::Polled { messages }));
             }
@@ -189,8 +201,11 @@ impl Kafka {
                 false => "whether an unacknowledged transaction took effect whole is not checked",
             });
         }
-        let told = completion.value().items();
-        let told = if is_ok { told.ok_or(NOT_A_STEP)? } else { told.unwrap_or_default() };
+        let told = match completion.value() {
+            Edn::List(told) => &told[..],
+            other if is_ok && *other != Edn::Nil => return Err(NOT_A_STEP.into()),
+            _ => &[],
+        };
         let (mut sends, mut batches, mut has_untold_poll) = (Vec::new(), Vec::new(), false);
         for (index, asked) in steps.into_iter().enumerate() {
             let told = told.get(index).filter(|told| step(told).as_ref() == Ok(&asked));
@@ -202,6 +217,7 @@ impl Kafka {
                         sent_offset(result).or_else(|why| if is_ok { Err(why) } else { Ok(None) })?;
                     sends.push(Sent { key, value, offset });
                 }
+                Step::Poll if is_ok && result == [Edn::Nil] => {}
                 Step::Poll => match polled(result).or_else(|why| if is_ok { Err(why) } else { Ok(None) })? {
                     Some(polled) => batches.extend(polled),
                     None => has_untold_poll = true,
@@ -216,7 +232,11 @@ impl Kafka {
             Completion::Unknown(_) => self.unacknowledged.push((origin, sends)),
         }
         self.add_polls(origin, batches, completion);
-        if has_untold_poll && !is_ok && !is_failed {
+        if has_untold_poll && is_ok {
+            self.lost_result.get_or_insert(origin.place.completion_line.unwrap_or(origin.place.line));
+            output.observe(origin.end);
+        }
+        if has_untold_poll && !is_failed {
             let positions =
                 self.consumers.get_mut(&origin.process).into_iter().flat_map(Positions::values_mut);
             positions.for_each(|position| position.greatest = Offset::MAX);
@@ -294,15 +314,23 @@ fn polled(result: &[Edn]) -> Result<Option<Vec<(String, Messages)>>, String> {
         [batches @ Edn::Map(_)] => batches,
         _ => return Err(NOT_A_BATCH.into()),
     };
-    let message = |pair: &Edn| match pair.items() {
-        Some([at, value]) => Ok((offset(at)?, written(value)?)),
-        _ => Err(NOT_A_BATCH.to_owned()),
-    };
-    let batch = |(key, batch): (&Edn, &Edn)| {
-        let messages = batch.items().ok_or(NOT_A_BATCH)?.iter().map(message);
-        Ok((topic(key)?, messages.collect::<Result<_, String>>()?))
-    };
+    let batch = |(key, batch): (&Edn, &Edn)| Ok((topic(key)?, messages(batch)?));
     batches.fields().map(batch).collect::<Result<_, _>>().map(Some)
+}
+
+/// Go writes an empty slice as nil. A message that is nil, or has nil for its offset, is none that was sent.
+fn messages(batch: &Edn) -> Result<Messages, String> {
+    let pairs = if *batch == Edn::Nil { &[] } else { batch.items().ok_or(NOT_A_BATCH)? };
+    let mut messages = Messages::new();
+    for pair in pairs {
+        let next = messages.last().map_or(0, |(at, _)| at + 1);
+        messages.push(match (pair, pair.items()) {
+            (Edn::Nil, _) | (_, Some([Edn::Nil, _])) => (next, member(&Edn::Nil)?),
+            (_, Some([at, value])) => (offset(at)?, member(value)?),
+            _ => return Err(NOT_A_BATCH.to_owned()),
+        });
+    }
+    Ok(messages)
 }
 
 const NOT_A_STEP: &str = "`:value` is not a vector of steps; write each as [:send key value] or [:poll]";

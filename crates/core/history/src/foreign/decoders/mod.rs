@@ -118,10 +118,15 @@ fn seen(value: &Edn) -> Result<Option<Value>, String> {
     }
 }
 
+/// A member of a reply. A store may answer with nil there, which is then a value that nobody wrote.
+fn member(value: &Edn) -> Result<Value, String> {
+    Ok(seen(value)?.unwrap_or_else(|| "nil, which can't be written".into()))
+}
+
 fn list(value: &Edn) -> Result<Vec<Value>, String> {
     match value {
         Edn::Nil => Ok(Vec::new()),
-        Edn::List(items) => items.iter().map(written).collect(),
+        Edn::List(items) => items.iter().map(member).collect(),
         _ => Err("this should be a whole list; write it as a vector".into()),
     }
 }

@@ -2,8 +2,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::stale_reads::{Chosen, Held, StaleReads};
-use super::{Completion, Decoder, Operation, list, misfit, written};
+use super::stale_reads::{Chosen, Held, StaleReads, reads_after_the_load};
+use super::{Completion, Decoder, Operation, list, member, misfit, written};
 use crate::foreign::layout::Parts;
 use crate::foreign::output::Output;
 use crate::foreign::syntax::Edn;
@@ -38,7 +38,7 @@ impl Decoder for Sets {
         let is_read = operation.call == Call::Read;
         let reply = |value: &Edn| match value {
             _ if !is_read => Ok(Reply::Done),
-            Edn::Set(items) => items.iter().map(written).collect::<Result<_, _>>().map(Reply::Values),
+            Edn::Set(items) => items.iter().map(member).collect::<Result<_, _>>().map(Reply::Values),
             _ => list(value).map(Reply::Values),
         };
         self.0.add(operation, completion, reply, output)
@@ -47,13 +47,31 @@ impl Decoder for Sets {
     fn finish(self, output: &mut Output) -> Model {
         let rule = "a set's last read must have each value that had been acknowledged or read before it, and no read may \
                     invent or repeat a value";
-        self.0.finish(rule, choose, output);
+        let may_lack_marks = !output.has_all_fields();
+        self.0.finish(rule, |ops| choose(ops, may_lack_marks), output);
         Settings::default().into()
     }
 }
 
+fn choose(ops: &mut [Held<Settings>], may_lack_marks: bool) -> Chosen {
+    const UNMARKED: &str = "no read was answered after the last add, so the one that lacks a value may be stale, and \
+                            Jepsen's table does not mark final reads; check the run's history.edn";
+    // An earlier read may be stale, so it can't stand in for a final one.
+    let are_unanswered =
+        |reads: Vec<&Held<Settings>>| !reads.is_empty() && reads.iter().all(|read| read.reply.is_none());
+    let final_reads = Vec::from_iter(ops.iter().filter(|op| op.is_final && op.call == Call::Read));
+    if may_lack_marks && final_reads.is_empty() && are_unanswered(reads_after_the_load(ops).collect()) {
+        return match deciding_reads(ops, false) {
+            wrong if wrong.is_empty() => Chosen::Sufficient(deciding_reads(ops, true), UNMARKED),
+            wrong => Chosen::Decisive(wrong),
+        };
+    }
+    let shows_losses = !are_unanswered(final_reads);
+    Chosen::Decisive(deciding_reads(ops, shows_losses))
+}
+
 /// A final read that lacks a value or else the last read to begin, and the first with a value that is invented, repeated or lost.
-fn choose(ops: &mut [Held<Settings>]) -> Chosen {
+fn deciding_reads(ops: &mut [Held<Settings>], shows_losses: bool) -> Vec<usize> {
     let reads = ops.iter().enumerate().filter_map(|(index, op)| match &op.reply {
         Some(Reply::Values(values)) => Some((index, op.origin, values)),
         _ => None,
@@ -61,11 +79,8 @@ fn choose(ops: &mut [Held<Settings>]) -> Chosen {
     let short = short_final_read(ops);
     let deciding = reads.clone().max_by_key(|&(index, read, _)| (Some(index) == short, read.start.0));
     let Some((last_index, last, kept)) = deciding else {
-        return Chosen::Decisive(Vec::new());
+        return Vec::new();
     };
-    // An earlier read may be stale, so it can't stand in for a final one.
-    let mut final_reads = ops.iter().filter(|op| op.is_final && op.call == Call::Read).peekable();
-    let shows_losses = final_reads.peek().is_none() || final_reads.any(|read| read.reply.is_some());
     let kept: FxHashSet<&Value> = kept.iter().collect();
     // For each value, the start of its first add, and the latest read that had it.
     let mut added: FxHashMap<&Value, (i64, Option<usize>)> = FxHashMap::default();
@@ -90,7 +105,7 @@ fn choose(ops: &mut [Held<Settings>]) -> Chosen {
             add.origin.end = last.end;
         }
     }
-    Chosen::Decisive(chosen)
+    chosen
 }
 
 /// The first final read that lacks a value which had been acknowledged or read before it began.

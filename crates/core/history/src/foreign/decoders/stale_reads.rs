@@ -49,6 +49,12 @@ pub(super) enum Chosen {
     Sufficient(Vec<usize>, &'static str),
 }
 
+/// The reads that began after every write had. A test that marks its final reads ends with them.
+pub(super) fn reads_after_the_load<M: Operations>(ops: &[Held<M>]) -> impl Iterator<Item = &Held<M>> {
+    let last_write = ops.iter().filter(|op| !M::observes(&op.call)).map(|write| write.origin.start.0).max();
+    ops.iter().filter(move |op| M::observes(&op.call) && Some(op.origin.start.0) > last_write)
+}
+
 impl<M: Operations> StaleReads<M>
 where
     M::Call: Into<Call>,

@@ -26,6 +26,11 @@ impl Decoder for UniqueIds {
             Edn::Int(number) => Ok(Reply::Id(Value::Int(*number)).into()),
             _ => Ok(Reply::Id(spelling(id)?.as_str().into()).into()),
         })?;
+        if matches!(&completion, Completion::Ok(parts) if *parts.value == Edn::Nil) {
+            output.leave_unchecked(
+                "an id is nil, and the file can't show whether the store gave none or it was lost",
+            );
+        }
         output.add(origin, &key, call, outcome);
         Ok(())
     }
@@ -38,6 +43,7 @@ impl Decoder for UniqueIds {
 /// Text that no other id has. Maelstrom's ids are often pairs of a node and a number.
 fn spelling(id: &Edn) -> Result<String, String> {
     Ok(match id {
+        Edn::Nil => "nil".to_owned(),
         Edn::Int(number) => number.to_string(),
         Edn::Text(text) => format!("'{}'", text.escape_default()),
         Edn::Keyword(word) | Edn::Number(word) => word.clone(),

@@ -1,13 +1,15 @@
 //! The `operations.json` and `watch.json` files of etcd's robustness tests, as registers with revisions.
 //!
 //! A range reads every key of the file that lies in it, and a condition on a key's revision is a read of the value that
-//! had that revision. Both need the whole file, so it is held in memory. What registers can't express is left unchecked,
-//! which rules out a pass.
+//! had that revision. Both need the whole file, so it is held in memory. `replay` checks what concerns the whole store.
+//! A write or a condition that no register expresses rules out a pass, since the verifier could not confirm it.
 
 mod order;
 mod past;
-mod presence;
+mod replay;
 mod request;
+mod state;
+mod unanswered;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +18,9 @@ use std::ops::Bound;
 
 use self::order::Order;
 use self::past::Access;
+use self::replay::{Finding, replay};
 use self::request::{Answer, Condition, Found, Request, Step};
 use self::watch::Watch;
-use super::gaps::Gaps;
 use super::output::{Origin, Output};
 use super::source::Source;
 use crate::{Call, Error, Model, Outcome, Place, Reply, Revisions, Summary, Time, Value};
@@ -47,7 +49,15 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
     }
     let implied = [past::flaws(&accesses, &requests), watch::as_reads(&watches, &requests)];
     requests.extend(implied.into_iter().flatten());
-    let Order { spans, contradiction } = Order::of(&requests);
+    let Order { mut spans, contradiction } = Order::of(&requests);
+    match replay(&requests, &watches, accesses.iter().filter_map(Access::reached), &Store::of(&requests)) {
+        Finding::Legal => {}
+        Finding::Flaw(stand_in) => {
+            requests.push(stand_in);
+            spans.push((0, 0));
+        }
+        Finding::Undecided(why) => output.leave_unchecked(&why),
+    }
     if let Some((one, other)) = contradiction {
         let (one, other) = (requests[one].line, requests[other].line);
         output.leave_unchecked(&format!(
@@ -58,14 +68,14 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
     output.note(
         "Each of etcd's keys is checked as a register with revisions, and a request as an operation for each key that it \
          uses. Where the revisions agree with real time, they give the order. Each event of a watch is a read at its \
-         revision. Versions and counts are not checked.",
+         revision. The report is also replayed revision by revision, for its versions, counts and deletions.",
     );
     let mut decoder =
         Decoder { store: Store::of(&requests), is_by_revision: contradiction.is_none(), output };
     for (index, (request, span)) in requests.iter().zip(spans).enumerate() {
         // By its time, a read of the past overlaps all that came before it, and many such make the search too slow.
         if matches!(request.answer, Answer::Past { .. })
-            && !matches!(request.steps[..], [Step::Impossible { .. }])
+            && !request.is_impossible()
             && contradiction.is_some_and(|(_, later)| later != index)
         {
             continue;
@@ -73,7 +83,7 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
         decoder.request(request, span);
         decoder.output.require_no_failure()?;
     }
-    gaps.extend(Gaps::default().describe(source.cut_off()));
+    gaps.extend(source.early_end());
     Ok(decoder.output.finish(Model::Register, gaps)?)
 }
 
@@ -102,7 +112,7 @@ impl<'a> Store<'a> {
                     }
                 }
                 Step::Range { found, .. } => {
-                    for Found { key, value, revision } in found {
+                    for Found { key, value, revision, .. } in found {
                         if let Some(value) = value {
                             store.values.entry((key, *revision)).or_insert(value);
                         }
@@ -116,7 +126,7 @@ impl<'a> Store<'a> {
 
     /// What a key holds if the condition does: `Some(None)` for nothing, and `None` if the file does not show it.
     fn expected(&self, condition: &Condition) -> Option<Option<Value>> {
-        match condition.revision? {
+        match condition.revision()? {
             0 => Some(None),
             revision => self.values.get(&(&condition.key, revision)).map(|&value| Some(value.clone())),
         }
@@ -177,7 +187,7 @@ impl<'a> Decoder<'a, '_> {
             let key = &condition.key;
             match self.store.expected(condition) {
                 Some(expected) if have_held => {
-                    let revisions = Revisions { key: condition.revision.filter(|&it| it > 0), store: None };
+                    let revisions = Revisions { key: condition.revision().filter(|&it| it > 0), store: None };
                     let outcome = origin.ok(Reply::Saw(expected));
                     self.output.add_with_revisions(origin, key, Call::Read, outcome, revisions);
                 }
@@ -206,19 +216,16 @@ impl<'a> Decoder<'a, '_> {
             Step::Put { key, value, .. } => add(key, Call::Write(value.clone()), Reply::Done, Some(revision)),
             Step::Delete { key, was_absent: true } => add(key, Call::Read, Reply::Saw(None), None),
             Step::Delete { key, .. } => add(key, Call::Delete, Reply::Done, Some(revision)),
-            Step::Range { start, end, found, is_cut_short } => {
+            Step::Range { start, end, found, is_cut_short, .. } => {
                 for key in self.store.absent(start, end, found, *is_cut_short) {
                     add(key, Call::Read, Reply::Saw(None), None);
                 }
-                let mut lacks_a_value = false;
-                for Found { key, value, revision } in found {
-                    match value.as_ref().or(self.store.values.get(&(key, *revision)).copied()) {
-                        Some(value) => add(key, Call::Read, Reply::Saw(Some(value.clone())), Some(*revision)),
-                        None => lacks_a_value = true,
+                // A key whose value no reply shows is left to the replay.
+                for Found { key, value, revision, .. } in found {
+                    if let Some(value) = value.as_ref().or(self.store.values.get(&(key, *revision)).copied())
+                    {
+                        add(key, Call::Read, Reply::Saw(Some(value.clone())), Some(*revision));
                     }
-                }
-                if lacks_a_value {
-                    self.output.leave_unchecked("a key that was read without its value is not checked");
                 }
             }
             Step::Impossible { key, what } => {
@@ -246,7 +253,7 @@ impl<'a> Decoder<'a, '_> {
         let is_exact = match (&request.conditions[..], &mut calls[..]) {
             (_, []) => true,
             ([], [_]) => !request.is_revocation(),
-            ([condition], [(key, call)]) if condition.key == *key && !request.writes_on_failure => {
+            ([condition], [(key, call)]) if condition.key == *key && !request.writes_on_failure() => {
                 match (self.store.expected(condition), call.clone()) {
                     (Some(expect), Call::Write(value)) => {
                         *call = Call::Cas { expect, value };

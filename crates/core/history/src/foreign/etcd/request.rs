@@ -11,7 +11,8 @@ pub(super) struct Request {
     pub conditions: Vec<Condition>,
     /// Those of the branch that ran. If no answer came, those of both branches.
     pub steps: Vec<Step>,
-    pub writes_on_failure: bool,
+    /// If no answer came, how many of the last `steps` are of the branch for a failed condition.
+    steps_on_failure: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,10 +31,23 @@ pub(super) enum Answer {
     Missing,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Condition {
     pub key: String,
-    /// The key's last revision, or 0 if it must be absent. `None` for a condition on its version.
-    pub revision: Option<u64>,
+    pub expected: Expected,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Expected {
+    /// The key's last revision, or 0 if it must be absent.
+    Revision(u64),
+    Version(u64),
+}
+
+impl Condition {
+    pub fn revision(&self) -> Option<u64> {
+        if let Expected::Revision(revision) = self.expected { Some(revision) } else { None }
+    }
 }
 
 pub(super) enum Step {
@@ -46,12 +60,13 @@ pub(super) enum Step {
         key: String,
         was_absent: bool,
     },
-    /// Reads `start` alone if `end` is empty. `is_cut_short` if a limit left keys out.
+    /// Reads `start` alone if `end` is empty. `is_cut_short` if a limit left keys out, which `count` includes.
     Range {
         start: String,
         end: String,
         found: Vec<Found>,
         is_cut_short: bool,
+        count: Option<i64>,
     },
     Revoke {
         lease: i64,
@@ -63,11 +78,14 @@ pub(super) enum Step {
     },
 }
 
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Found {
     pub key: String,
     /// `None` if only keys were asked for.
     pub value: Option<Value>,
     pub revision: u64,
+    /// Older reports have none.
+    pub version: Option<u64>,
 }
 
 /// The client of a request that the report only implies.
@@ -83,7 +101,7 @@ impl Request {
             answer: Answer::Past { returned, revision },
             conditions: Vec::new(),
             steps: vec![step],
-            writes_on_failure: false,
+            steps_on_failure: 0,
         }
     }
 
@@ -143,9 +161,28 @@ impl Request {
         if matches!(answer, Answer::Ok { returned, .. } if returned < call) {
             return Err("`Return` is before `Call`; correct the times".into());
         }
-        let is_write = |operation: &Edn| operation.field("Type").name() != Some("range-operation");
-        let writes_on_failure = list(txn, "OperationsOnFailure").iter().any(is_write);
-        Ok(Request { line, client, call, answer, conditions, steps, writes_on_failure })
+        let steps_on_failure = list(txn, "OperationsOnFailure").len().min(steps.len());
+        Ok(Request { line, client, call, answer, conditions, steps, steps_on_failure })
+    }
+
+    /// The steps that an unanswered request runs if its conditions hold, and if they don't.
+    pub fn branches(&self) -> [&[Step]; 2] {
+        self.steps.split_at(self.steps.len() - self.steps_on_failure).into()
+    }
+
+    pub fn writes_on_failure(&self) -> bool {
+        self.branches()[1].iter().any(|step| matches!(step, Step::Put { .. } | Step::Delete { .. }))
+    }
+
+    pub fn is_impossible(&self) -> bool {
+        matches!(self.steps[..], [Step::Impossible { .. }])
+    }
+
+    pub fn found(&self) -> impl Iterator<Item = &Found> {
+        self.steps.iter().flat_map(|step| match step {
+            Step::Range { found, .. } => &found[..],
+            _ => &[],
+        })
     }
 
     pub fn is_revocation(&self) -> bool {
@@ -153,7 +190,7 @@ impl Request {
     }
 
     /// Whether its revision gives its place in the order. A revocation does not say whether it changed the revision,
-    /// and a request that uses no key may be answered by a member that lags.
+    /// and a defragmentation may be answered by a member that lags.
     pub fn has_a_place(&self) -> bool {
         !self.is_revocation() && self.steps.len() + self.conditions.len() > 0
     }
@@ -196,7 +233,12 @@ fn step(operation: &Edn, result: &Edn) -> Result<Step, String> {
         }
         "delete-operation" => {
             let key = text(operation.field("Delete"), "Key")?.into();
-            Ok(Step::Delete { key, was_absent: result.field("Deleted").int() == Some(0) })
+            Ok(match result.field("Deleted").int() {
+                Some(count @ (..0 | 2..)) => {
+                    Step::Impossible { key, what: format!("{count} deletions of one key") }
+                }
+                count => Step::Delete { key, was_absent: count == Some(0) },
+            })
         }
         "range-operation" => range(operation.field("Range"), result),
         other => Err(format!("the operation type {other:?} is unknown; use a report of etcd 3.6 or later")),
@@ -207,15 +249,16 @@ fn range(options: &Edn, result: &Edn) -> Result<Step, String> {
     let has_values = *options.field("KeysOnly") != Edn::True;
     let found = list(result, "KVs").iter().map(|pair| {
         let (key, value) = (text(pair, "Key")?.into(), has_values.then(|| value(pair)).transpose()?);
-        Ok(Found { key, value, revision: revision(pair, "ModRevision")? })
+        Ok(Found { key, value, revision: revision(pair, "ModRevision")?, version: version(pair) })
     });
     let found: Vec<Found> = found.collect::<Result<_, String>>()?;
     let limit = options.field("Limit").int().unwrap_or(0);
     let is_cut_short = limit > 0 && found.len() as i64 >= limit;
     let (start, end) = (text(options, "Start")?, options.field("End").name().unwrap_or_default());
+    let count = result.field("Count").int();
     Ok(match excess(start, end, limit, &found) {
         Some(what) => Step::Impossible { key: start.into(), what },
-        None => Step::Range { start: start.into(), end: end.into(), found, is_cut_short },
+        None => Step::Range { start: start.into(), end: end.into(), found, is_cut_short, count },
     })
 }
 
@@ -236,9 +279,15 @@ fn excess(start: &str, end: &str, limit: i64, found: &[Found]) -> Option<String>
 }
 
 fn condition(condition: &Edn) -> Result<Condition, String> {
-    let is_on_version = condition.field("ExpectedVersion").int().is_some_and(|version| version > 0);
-    let revision = (!is_on_version).then(|| revision(condition, "ExpectedRevision")).transpose()?;
-    Ok(Condition { key: text(condition, "Key")?.into(), revision })
+    let expected = match condition.field("ExpectedVersion").int() {
+        Some(version @ 1..) => Expected::Version(version.cast_unsigned()),
+        _ => Expected::Revision(revision(condition, "ExpectedRevision")?),
+    };
+    Ok(Condition { key: text(condition, "Key")?.into(), expected })
+}
+
+pub(super) fn version(holder: &Edn) -> Option<u64> {
+    holder.field("Version").int().filter(|&version| version != 0).map(i64::cast_unsigned)
 }
 
 /// The report has only the hash of a long value.

@@ -5,10 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Store;
-use super::presence::{Presence, Transition};
-use super::request::{Answer, Found, Request, Step, list, number, revision, text, value};
-use crate::Value;
+use super::past::Reached;
+use super::request::{Answer, Found, Request, Step, list, number, revision, text, value, version};
+use super::state::{Mismatch, State};
 use crate::foreign::syntax::Edn;
 
 pub(super) struct Watch {
@@ -33,10 +32,13 @@ struct Event {
     revision: u64,
     after: Held,
     before: Option<Held>,
+    is_creation: bool,
+    /// The key's version before the event.
+    previous_version: Option<u64>,
 }
 
-/// A key's value and the revision that wrote it, or `None` if the key is absent.
-type Held = Option<(Value, u64)>;
+/// `None` if the key is absent.
+type Held = Option<Found>;
 /// The keys that are known to have changed, by revision.
 type Changes<'a> = BTreeSet<(u64, &'a str)>;
 
@@ -47,31 +49,23 @@ pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> 
     }
     // An acknowledged write's steps are all that changed at its revision.
     let mut written: BTreeMap<u64, Vec<&str>> = BTreeMap::new();
-    let (store, mut presence, mut changes) = (Store::of(requests), Presence::default(), Changes::new());
+    let mut changes = Changes::new();
     for request in requests {
-        presence.add_request(request, &store);
         changes.extend(seen_changes(request));
         if let Answer::Ok { revision, .. } = request.answer {
             request.changed_keys().for_each(|key| written.entry(revision).or_default().push(key));
         }
     }
     changes.extend(written.iter().flat_map(|(&revision, keys)| keys.iter().map(move |&key| (revision, key))));
-    // An event leaves out `IsCreate` if that is false, and older reports never have it.
-    let mut events = watches.iter().flat_map(|watch| &watch.responses).flat_map(|response| &response.events);
-    let marks_creations = events.any(|event| event.before == Some(None));
     let mut sightings = BTreeMap::new();
     for watch in watches {
         for Response { time, events, .. } in &watch.responses {
-            for Event { key, revision, after, before } in events {
-                let previous = before.iter().flatten().map(|&(_, revision)| revision);
+            for Event { key, revision, after, before, .. } in events {
+                let previous = before.iter().flatten().map(|held| held.revision);
                 let unacknowledged = previous.chain([*revision]).filter(|at| !written.contains_key(at));
                 changes.extend(unacknowledged.map(|at| (at, key.as_str())));
-                if after.is_none() || marks_creations && before.is_none() {
-                    presence.add(key, revision.saturating_sub(1), true);
-                }
                 let before = before.as_ref().map(|held| (revision.saturating_sub(1), held));
                 for (revision, held) in before.into_iter().chain([(*revision, after)]) {
-                    presence.add(key, revision, held.is_some());
                     let first = sightings.entry((revision, key, held)).or_insert((*time, watch.line));
                     *first = (*time, watch.line).min(*first);
                 }
@@ -79,25 +73,81 @@ pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> 
         }
     }
     let reads = sightings.into_iter().map(|((at, key, held), (time, line))| {
-        let found =
-            held.clone().map(|(value, revision)| Found { key: key.clone(), value: Some(value), revision });
-        let found = Vec::from_iter(found);
-        let step = Step::Range { start: key.clone(), end: String::new(), found, is_cut_short: false };
+        let (start, found) = (key.clone(), Vec::from_iter(held.clone()));
+        let step = Step::Range { start, end: String::new(), found, is_cut_short: false, count: None };
         Request::implied(line, time, at, step)
     });
-    let transitions = presence.unacknowledged(&written);
-    let flaw = |watch: &Watch| watch.first_flaw(&changes).or_else(|| watch.first_omission(&transitions));
-    reads.chain(watches.iter().filter_map(flaw)).collect()
+    reads.chain(watches.iter().filter_map(|watch| watch.first_flaw(&changes))).collect()
+}
+
+/// What the watches say of each revision, beyond the values that `as_reads` gives.
+pub(super) struct Deliveries<'a> {
+    watches: &'a [Watch],
+    events: BTreeMap<u64, Vec<(&'a Watch, &'a Event)>>,
+    /// An event leaves out `IsCreate` if that is false, and older reports never have it.
+    marks_creations: bool,
+}
+
+impl<'a> Deliveries<'a> {
+    pub fn of(watches: &'a [Watch]) -> Deliveries<'a> {
+        let mut events = BTreeMap::<u64, Vec<_>>::new();
+        for watch in watches {
+            for event in watch.responses.iter().flat_map(|response| &response.events) {
+                events.entry(event.revision).or_default().push((watch, event));
+            }
+        }
+        let marks_creations = events.values().flatten().any(|(_, event)| event.is_creation);
+        Deliveries { watches, events, marks_creations }
+    }
+
+    fn at(&self, revision: u64) -> &[(&'a Watch, &'a Event)] {
+        self.events.get(&revision).map_or(&[], Vec::as_slice)
+    }
+
+    /// Checks that the events of `revision` can follow `state`. An error has the line of the watch.
+    pub fn require_before(&self, revision: u64, state: &State) -> Result<(), (u64, Mismatch)> {
+        for &(watch, Event { key, after, is_creation, previous_version, .. }) in self.at(revision) {
+            let what = match (state.get(key), after) {
+                (Some(_), _) if *is_creation => "creation of a key that was present",
+                (Some(held), _) if previous_version.is_some_and(|it| it != held.version) => {
+                    "wrong version of a key"
+                }
+                (None, None) => "deletion of a key that was absent",
+                (None, Some(_)) if self.marks_creations && !is_creation => "update of a key that was absent",
+                _ => continue,
+            };
+            return Err((watch.line, format!("a watch's {what}, {key}")));
+        }
+        Ok(())
+    }
+
+    /// The watches that must have delivered the changes of `revision` to their keys.
+    pub fn owing(&self, revision: u64) -> Vec<&'a Watch> {
+        let owes = |watch: &&Watch| {
+            let span = watch.first_owed().zip(watch.responses.last());
+            span.is_some_and(|(from, last)| (from..=last.progress).contains(&revision))
+        };
+        self.watches.iter().filter(owes).collect()
+    }
+
+    /// Whether the watches delivered just what they should have if `revision` changed these keys.
+    pub fn agree_with(&self, revision: u64, changed: &[&str], owing: &[&Watch]) -> bool {
+        let events = self.at(revision);
+        let has = |watch: &Watch, key: &str| {
+            events.iter().any(|(it, event)| std::ptr::eq(*it, watch) && event.key == key)
+        };
+        events.iter().all(|(_, event)| changed.contains(&event.key.as_str()))
+            && owing.iter().all(|watch| changed.iter().all(|key| !watch.covers(key) || has(watch, key)))
+    }
 }
 
 /// The changes whose revisions a request read, or named in a condition that held.
 fn seen_changes(request: &Request) -> impl Iterator<Item = (u64, &str)> {
-    let found = request.steps.iter().flat_map(|step| match step {
-        Step::Range { found, .. } => &found[..],
-        _ => &[],
-    });
-    let expected = request.held_conditions().iter().filter_map(|it| Some((it.revision?, it.key.as_str())));
-    found.map(|it| (it.revision, it.key.as_str())).chain(expected.filter(|&(revision, _)| revision > 0))
+    let expected = request.held_conditions().iter().filter_map(|it| Some((it.revision()?, it.key.as_str())));
+    request
+        .found()
+        .map(|it| (it.revision, it.key.as_str()))
+        .chain(expected.filter(|&(revision, _)| revision > 0))
 }
 
 impl Watch {
@@ -131,25 +181,12 @@ impl Watch {
         Some(self.from.unwrap_or(first.events.first().map_or(first.progress + 1, |event| event.revision)))
     }
 
-    /// The watch owes an event for a transition if it covered every revision that the transition can have had.
-    fn first_omission(&self, transitions: &[Transition]) -> Option<Request> {
-        let (from, reached) = (self.first_owed()?, self.responses.last()?.progress);
-        let events = self.responses.iter().flat_map(|response| &response.events);
-        let delivered =
-            BTreeSet::from_iter(events.map(|it| (it.key.as_str(), it.after.is_some(), it.revision)));
-        let &Transition { key, first, last, is_creation } = transitions.iter().find(|it| {
-            let possible = (it.key, it.is_creation, it.first)..=(it.key, it.is_creation, it.last);
-            from <= it.first
-                && it.last <= reached
-                && self.covers(it.key)
-                && delivered.range(possible).next().is_none()
-        })?;
-        let Response { time, progress, .. } = self.responses.iter().find(|it| it.progress >= last)?;
-        let change = if is_creation { "creation" } else { "deletion" };
-        let what = format!(
-            "a watch reach revision {progress} without the key's {change}, at a revision from {first} to {last}"
-        );
-        Some(Request::impossible(self.line, *time, key.to_owned(), what))
+    pub fn has_versions(&self) -> bool {
+        self.responses.iter().flat_map(|it| &it.events).any(|event| event.previous_version.is_some())
+    }
+
+    pub fn reached(&self) -> impl Iterator<Item = Reached> {
+        self.responses.iter().map(|it| Reached { returned: it.time, revision: it.progress, line: self.line })
     }
 
     /// Each response must hold just the changes since the one before.
@@ -194,17 +231,22 @@ impl Watch {
 }
 
 fn event(event: &Edn) -> Result<Event, String> {
-    let at = revision(event, "Revision")?;
+    let (key, at) = (text(event, "Key")?, revision(event, "Revision")?);
+    let held = |holder, revision| {
+        value(holder).map(|value| Found { key: key.into(), value: Some(value), revision, version: None })
+    };
     let after = match text(event, "Type")? {
-        "put-operation" => Some((value(event)?, at)),
+        "put-operation" => Some(held(event, at)?),
         "delete-operation" => None,
         other => {
             return Err(format!("the event type {other:?} is unknown; use a report of etcd 3.6 or later"));
         }
     };
+    let is_creation = *event.field("IsCreate") == Edn::True;
     let before = match event.field("PrevValue") {
-        Edn::Nil => (*event.field("IsCreate") == Edn::True).then_some(None),
-        previous => Some(Some((value(previous)?, revision(previous, "ModRevision")?))),
+        Edn::Nil => is_creation.then_some(None),
+        previous => Some(Some(held(previous, revision(previous, "ModRevision")?)?)),
     };
-    Ok(Event { key: text(event, "Key")?.into(), revision: at, after, before })
+    let previous_version = version(event.field("PrevValue"));
+    Ok(Event { key: key.into(), revision: at, after, before, is_creation, previous_version })
 }
