@@ -53,6 +53,19 @@ A wrong first version grew by two segments for each round trip once the queue pa
 
 A loss does not shrink the window, so a lossy simulated link is faster than a real one. That errs towards no blame.
 
+## Cost
+
+Virtual seconds of load for each CPU-second, with the old and the new simulator under one debug build of the rest. Each example ran for 30 s at 60 op/s, with seeds 1 to 3, alternately, four at a time on four cores of a busy machine.
+
+| Example | Before | After |
+| --- | --- | --- |
+| `refstore` | 3.86, 3.34, 3.15 | 3.23, 3.57, 2.50 |
+| `etcd` | 2.33, 2.35, 2.33 | 2.87, 2.46, 2.20 |
+| `nats-sync-always` | 2.52, 1.96, 2.48 | 2.16, 2.10, 2.05 |
+| `redis-sentinel` | 5.12, 5.15, 4.62 | 5.30, 5.06, 4.93 |
+
+The means change by -10%, +7%, -9% and +3%, which is within the spread between seeds. Each seed's trace has changed, so the two columns did not meet the same faults.
+
 ## What clears the emulator
 
 A control has no faults, and nearly all of these bugs needed one. So a control shows only that the store runs in the simulator, and a simulated `store-failure` now says so. What tests the simulator's faults is a comparison with something else:
