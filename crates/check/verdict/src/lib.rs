@@ -45,7 +45,7 @@ pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::{failed_check, time_to_fail};
 pub use circumstances::Circumstances;
 pub use code_coverage::CodeCoverage;
-pub use coverage::exceeds_allowance;
+pub use coverage::{TESTERS_MIN_SHARE, exceeds_allowance};
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;

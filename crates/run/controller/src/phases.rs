@@ -88,7 +88,7 @@ impl Run {
         let plan = &self.run_spec.plan;
         let start = self.state().load.context("the load has no start")?.start;
         let (load, time) = (driver::Begin { since: start }, self.context.active_time());
-        let (mut driven, mut is_hopeless) = (time.stopwatch(), false);
+        let mut driven = time.stopwatch();
         let (mut extensions, mut unsent) = (Extensions::default(), UnsentLoad::default());
         let (mut paced, mut failed, mut last_burst) = (None, None, start);
         let mut undelivered = driver::Undelivered { oldest: None };
@@ -110,7 +110,7 @@ impl Run {
                 Interval { from: start, until: now },
                 Deadline::of(plan, &self.account(), start, now, unlogged),
             );
-            let end = extensions.end(&deadline, now, is_hopeless);
+            let end = extensions.end(&deadline, now, self.worth_making_up(so_far, &deadline));
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
             let begin = nemesis::Begin { start, end, is_extension_spent: deadline.is_extension_spent };
@@ -135,7 +135,6 @@ impl Run {
             }
             self.follow_idle_script(nemesis.idle_until, now).await?;
             self.reports().note_nemesis(&nemesis);
-            is_hopeless |= nemesis.invalid_reason.is_some() || nemesis.ignores_holds;
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,

@@ -11,7 +11,7 @@ use crate::rules::FAILOVER_ALLOWANCE;
 use crate::{Analysis, Facts, Load, Point, Reason};
 
 /// The share of a load that must be left after the tester's own shortfalls.
-const TESTERS_MIN_SHARE: f64 = 0.8;
+pub const TESTERS_MIN_SHARE: f64 = 0.8;
 
 pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
     let sent = Sent::of(&facts.account(), analysis, load);

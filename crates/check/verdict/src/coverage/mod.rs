@@ -10,8 +10,8 @@ mod operations;
 pub(crate) mod wide_skew;
 
 pub(crate) use self::faults::{counted_journal, fault_windows, trusted_probes, unfaulted_groups};
-pub use self::load::exceeds_allowance;
 pub(crate) use self::load::load_cut_short;
+pub use self::load::{TESTERS_MIN_SHARE, exceeds_allowance};
 pub(crate) use self::operations::{refused_swaps, rereads};
 use crate::rules::shortened;
 use crate::{Analysis, CoverageQuestions, Facts, Reason};

@@ -25,8 +25,8 @@ pub enum Case {
     LostDriver,
     /// A driver is killed in each of the first four idle stretches, and a group looks damaged after the last.
     LostInIdleStretches,
-    /// A machine gets only this share of its CPU time, and one request in five is sent.
-    Starved { share_percent: u8, max_extension_s: u64 },
+    /// A machine gets only this share of its CPU time, and only one of so many requests is sent.
+    Starved { share_percent: u8, sends_one_in: u64, max_extension_s: u64 },
 }
 
 impl Case {
@@ -66,8 +66,8 @@ impl Injector {
                 }
                 self.suspect_until_read().await;
             }
-            Case::Starved { share_percent, .. } => {
-                record.lock().sends_one_in = Some(5);
+            Case::Starved { share_percent, sends_one_in, .. } => {
+                record.lock().sends_one_in = Some(sends_one_in);
                 fleet.hosts()[0].cpu_percent = Some(share_percent);
             }
         }
@@ -120,20 +120,20 @@ fn a_suspect_gets_settled_reads_after_idle_stretches_that_were_long_and_were_giv
 
 #[test]
 fn a_host_that_is_never_calm_sends_the_whole_load() {
-    simulate(Case::Starved { share_percent: 45, max_extension_s: 1800 }, had_its_load);
+    simulate(Case::Starved { share_percent: 45, sends_one_in: 2, max_extension_s: 1800 }, had_its_load);
 }
 
 #[test]
 fn starvation_makes_a_run_invalid_in_one_reason_once_the_extension_is_spent() {
     simulate(
-        Case::Starved { share_percent: 45, max_extension_s: 5 },
+        Case::Starved { share_percent: 45, sends_one_in: 5, max_extension_s: 5 },
         |outcome| matches!(&outcome.reasons[..], [why] if why.contains("took its machines' CPU time")),
     );
 }
 
 #[test]
 fn slight_starvation_does_not_make_up_a_load_that_is_too_heavy_anyway() {
-    simulate(Case::Starved { share_percent: 97, max_extension_s: 1800 }, |outcome| {
+    simulate(Case::Starved { share_percent: 97, sends_one_in: 5, max_extension_s: 1800 }, |outcome| {
         outcome.verdict == Some(Verdict::Invalid) && outcome.load.requests * 4 < PLANNED_REQUESTS
     });
 }
