@@ -524,7 +524,7 @@ impl Nemesis {
 
     /// Call it once the store has served after that batch.
     async fn repeats_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<bool> {
-        if self.executor.was_late_for_starvation().await && past.episodes() > 0 {
+        if self.executor.was_late_for_starvation(past.episodes()).await {
             return self.repeat_last_batch(past, true).await.map(|()| true);
         }
         self.repeats_batch_within_incident(past).await

@@ -18,7 +18,8 @@ const MAX_REPEATS_IN_A_ROW: u32 = 4;
 pub(crate) struct LateRecoveries {
     /// The longest wait for the store since the last batch began, if it came near the limit.
     longest: Mutex<Option<Interval>>,
-    repeats_in_a_row: Mutex<u32>,
+    /// How many batches in a row were repeated, and how many episodes there had been by the last of them.
+    repeats_in_a_row: Mutex<(u32, usize)>,
 }
 
 impl Executor {
@@ -30,10 +31,13 @@ impl Executor {
         }
     }
 
-    /// Whether the last batch is to be repeated. Call it once the whole store has served since.
-    pub(crate) async fn was_late_for_starvation(&self) -> bool {
+    /// Whether the last batch of so many `episodes` is to be repeated. Call it once the whole store has served since.
+    pub(crate) async fn was_late_for_starvation(&self, episodes: usize) -> bool {
         let LateRecoveries { longest, repeats_in_a_row } = &self.late_recoveries;
-        let (repeats, longest) = (std::mem::take(&mut *repeats_in_a_row.lock()), longest.lock().take());
+        let ((repeats, repeated_at), longest) = (*repeats_in_a_row.lock(), longest.lock().take());
+        if episodes > repeated_at {
+            *repeats_in_a_row.lock() = (0, episodes);
+        }
         let Some(wait) = longest.filter(|_| !self.has_stopped_waiting()) else { return false };
         if self.finishing.run_until_cancelled(self.await_news_of_starvation(wait.from)).await.is_none() {
             return false;
@@ -44,11 +48,12 @@ impl Executor {
             (clock.starvation().touches(wait), clock.starvation().undelayed(wait))
         };
         let is_repeated = is_starved
+            && episodes > 0
             && undelayed <= limit + limit / 8
             && repeats < MAX_REPEATS_IN_A_ROW
             && !self.is_extension_spent.load(Ordering::Relaxed);
         if is_repeated {
-            *repeats_in_a_row.lock() = repeats + 1;
+            *repeats_in_a_row.lock() = (repeats + 1, episodes);
             self.windows.log_event(self.since(wait.from), RunEvent::Load(LoadEvent::Repeated));
         } else if is_starved && length(wait) > limit + limit / 4 && self.was_whole_during(wait) {
             let why = format!(
