@@ -18,7 +18,7 @@ Starved time can earn a pass, and can't cost one (`hunt/src/starvation.rs`).
 | Other option | Why not |
 | --- | --- |
 | Stop the hunt's clock in starved time | A hunt that had earned its pass would go on too, and on a host that is never calm a gate of a minute would always take its whole bound |
-| Go by the agents' events alone | They report only what something outside the run takes. A hunt with too many `--jobs` starves itself |
+| Go by the agents' events alone | They report only what something outside the run takes, such as the hunt's other runs. A run whose own load fills its cores would no longer be made again |
 | Drop the rule that more runs must complete than are lost or starved | A store that spins would pass on its few calm runs. The overtime lets a hunt meet the rule instead |
 
 The first version began such runs while the search's own were still under way, and let them earn more overtime. On a busy host, hunts of a second then made runs that no pass needed, and one that could never have its episodes took 5 minutes. A confirmation makes up only its starved runs.

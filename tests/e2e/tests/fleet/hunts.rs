@@ -260,7 +260,7 @@ async fn as_root_a_hunt_does_not_miss_a_machine_that_was_drained_before_it_went(
     fleet.agent(&last).signal(Signal::SIGKILL);
     output(&mut fleet.command("team-red", &["fleet", "cancel", hunt.as_str()]));
     let result = result(user);
-    assert_eq!((&result["preempted"], &result["missing_machines"]), (&json!(1), &json!([])), "{result:#}");
+    assert!(result["preempted"].as_u64() >= Some(1) && result["missing_machines"] == json!([]), "{result:#}");
 }
 
 pub fn descendants(process: Process) -> Vec<Process> {

@@ -11,7 +11,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::hunter::Hunter;
-use super::late_runs::runs_on;
 use super::{LEDGER, agent_id, machine_of};
 
 /// A machine that is cut off may be back at any time, and a dead one never is. So the pause doubles.
@@ -56,9 +55,9 @@ impl Departures {
                 (*due, *pause) = (now + *pause, LONGEST_PAUSE.min(*pause * 2));
                 let (access, id, agent) =
                     (hunter.access.clone(), hunter.assignment.hunt.clone(), agent.clone());
-                let (given_up, last_run) = (ledger.runs_given_up(), ledger.last_run());
+                let last_run = ledger.last_run();
                 self.answers.spawn(async move {
-                    let numbers = ask(&access, &id, &agent, &given_up).await?;
+                    let numbers = ask(&access, &id, &agent).await?;
                     Some(Listing { agent, numbers, last_run })
                 });
             }
@@ -66,12 +65,14 @@ impl Departures {
     }
 }
 
-/// Only the incarnation that hosted the runs can answer for them.
-async fn ask(access: &Access, hunt: &RunId, agent: &str, given_up: &BTreeSet<u64>) -> Option<BTreeSet<u64>> {
-    let key = Machine::ALL.key(machine_of(agent));
-    let member = || async { access.store.value(&key).await.ok()?.filter(|it| agent_id(it) == agent) };
-    let numbers = runs_on(&Agent::new(access, hunt, &member().await?), given_up).await?;
-    member().await.map(|_| numbers)
+/// Only the incarnation that hosted the runs can answer for them, and only once it has ended the loan. To end a run under a
+/// live hunter would give that run a result, which could rule out the hunt's pass.
+async fn ask(access: &Access, hunt: &RunId, agent: &str) -> Option<BTreeSet<u64>> {
+    let machine = access.store.value(&Machine::ALL.key(machine_of(agent))).await.ok()?;
+    let agent = Agent::new(access, hunt, &machine.filter(|it| agent_id(it) == agent)?);
+    let refusal = agent.hand_in(BTreeSet::new()).await.err()?;
+    matches!(refusal.downcast_ref(), Some(rpc::Error::Refused(_))).then_some(())?;
+    agent.runs_of_hunt(false).await.ok()
 }
 
 /// Waits until no hunt depends on these drained `machines`, and returns the hunts that still do after a minute.

@@ -148,15 +148,7 @@ pub(super) struct RunsOnFleet {
     answered: BTreeSet<String>,
 }
 
-/// `None` if the machine does not answer. If it still has any of the runs that were `given_up`, it hands them in first.
-pub(super) async fn runs_on(agent: &Agent, given_up: &BTreeSet<u64>) -> Option<BTreeSet<u64>> {
-    if !given_up.is_empty() {
-        // A machine that is no longer lent refuses, and has kept its runs already.
-        agent.hand_in(given_up.clone()).await.ok();
-    }
-    agent.runs_of_hunt(false).await.inspect_err(|error| debug!("{error:#}")).ok()
-}
-
+/// A machine that still has any of the runs that were `given_up` hands them in first.
 pub(super) async fn runs_on_fleet(
     access: &Access,
     hunt: &RunId,
@@ -169,7 +161,11 @@ pub(super) async fn runs_on_fleet(
     former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
     let ask = async |machine| {
         let agent = Agent::new(access, hunt, machine);
-        let numbers = runs_on(&agent, given_up).await?;
+        if !given_up.is_empty() {
+            // A machine that is no longer lent refuses, and has kept its runs already.
+            agent.hand_in(given_up.clone()).await.ok();
+        }
+        let numbers = agent.runs_of_hunt(false).await.inspect_err(|error| debug!("{error:#}")).ok()?;
         Some((agent, numbers))
     };
     let machines = stream::iter(members.iter().chain(&former_members));
