@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use history::NodeId;
+use history::{GroupModel, NodeId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandTemplate, FaultKind, NodeGroup, Store};
+use crate::{CommandTemplate, Fault, FaultKind, NodeGroup, Plan, Step, Store};
 
 pub const ADD_MEMBER: &str = "add-member";
 pub const REMOVE_MEMBER: &str = "remove-member";
@@ -14,6 +14,7 @@ pub const BACKUP: &str = "backup";
 pub const RESTORE: &str = "restore";
 const REPLACE_MEMBER: &str = "replace-member";
 pub(crate) const TRANSFER_LEADER: &str = "transfer-leader";
+pub(crate) const COMPACT: &str = "compact";
 const UPGRADE: &str = "upgrade";
 
 /// How an action is carried out for one node. With neither command, the adapter carries it out.
@@ -75,6 +76,18 @@ impl ActionKind {
 
     pub fn is_rolling(self) -> bool {
         matches!(self, ActionKind::Restart | ActionKind::Upgrade | ActionKind::Downgrade)
+    }
+}
+
+impl Plan {
+    /// The adapter compacts to the newest revision, and so past updates that no watch has delivered, which then can't be
+    /// checked. Only the drivers know how far is safe, and under `watch` they compact by themselves.
+    pub(crate) fn withhold_unsafe_compaction(&mut self) {
+        let is_compaction =
+            |step: &Step| matches!(&step.fault, Fault::Action { name, .. } if name == COMPACT);
+        self.store.withholds_compaction = matches!(self.workload.model.group(), Some(GroupModel::Watch(_)))
+            && self.store.adapter.actions().contains(&COMPACT)
+            && !self.faults.scripts.iter().flat_map(|script| &script.steps).any(is_compaction);
     }
 }
 
@@ -140,7 +153,11 @@ impl Store {
             names.insert(UPGRADE.to_owned());
         }
         if group.serves {
-            let is_possible = |name: &&&str| **name != TRANSFER_LEADER || group.nodes.len() > 1;
+            let is_possible = |name: &&&str| match **name {
+                TRANSFER_LEADER => group.nodes.len() > 1,
+                COMPACT => !self.withholds_compaction,
+                _ => true,
+            };
             names.extend(self.adapter.actions().iter().filter(is_possible).map(|name| name.to_string()));
         }
         names

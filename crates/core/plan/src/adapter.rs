@@ -234,7 +234,7 @@ impl Adapter {
     /// command.
     pub fn actions(&self) -> &'static [&'static str] {
         match self {
-            Adapter::Etcd { .. } => &["compact", "defragment", crate::action::TRANSFER_LEADER],
+            Adapter::Etcd { .. } => &[crate::action::COMPACT, "defragment", crate::action::TRANSFER_LEADER],
             _ => &[],
         }
     }

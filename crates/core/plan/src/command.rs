@@ -12,7 +12,7 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::template::{Scope, items_of, lone_expression};
+use crate::template::{Scope, items_of, lone_expression, names_in};
 use crate::{PlanError, Template};
 
 /// A program and its arguments.
@@ -28,6 +28,15 @@ impl CommandTemplate {
     /// Whether the plan leaves the command out.
     pub fn is_empty(&self) -> bool {
         matches!(self, CommandTemplate::Arguments(arguments) if arguments.is_empty())
+    }
+
+    /// The names that the command takes from its scope.
+    pub(crate) fn names(&self) -> Vec<String> {
+        let templates = match self {
+            CommandTemplate::Arguments(templates) => templates,
+            CommandTemplate::Expression(template) => std::slice::from_ref(template),
+        };
+        templates.iter().flat_map(|template| names_in(template.source())).collect()
     }
 
     /// `field` is where the command is in the plan.

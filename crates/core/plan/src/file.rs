@@ -113,10 +113,13 @@ impl Plan {
         if plan.name.is_empty() {
             plan.name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         }
+        plan.withhold_unsafe_compaction();
         plan.faults.kinds.leave_out(|kind| plan.store.objection_to(kind));
         plan.faults.kinds.leave_out_implied();
         plan.fit_scripts_to_engine();
-        plan.expand_locations().and_then(|()| rules::check(&plan)).map_err(locate)?;
+        plan.expand_locations().map_err(locate)?;
+        plan.remove_absent_commands();
+        rules::check(&plan).map_err(locate)?;
         Ok(plan)
     }
 

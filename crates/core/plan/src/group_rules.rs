@@ -8,7 +8,8 @@ use history::GroupModel;
 use crate::action::{ADD_MEMBER, BACKUP, REMOVE_MEMBER, RESTORE};
 use crate::rules::{Checked, MAX_NODES, require};
 use crate::{
-    ActionKind, Adapter, Group, MAX_BUILD_IMAGES, NodeGroup, Plan, PlanError, Store, Tolerance, Topology,
+    ActionKind, Adapter, Group, MAX_BUILD_IMAGES, NodeGroup, Plan, PlanError, Renderer, Store, Tolerance,
+    Topology,
 };
 
 /// With fewer nodes, no quorum would be left to confirm that a member was added.
@@ -246,14 +247,12 @@ fn templates(plan: &Plan, group: &NodeGroup, spec: &Group, path: &str) -> Checke
             format!("{path}.command"),
             "give the program that runs a node"
         );
-        first.readiness().and(first.setup()).and(later.readiness()).and(later.leads()).and(later.repair())?;
-        for name in spec.actions.keys() {
-            later.action(name).and(later.action_probe(name, "1"))?;
-        }
+        first.readiness().and(first.setup())?;
+        later_commands(&later, spec)?;
         for build in 1..spec.builds.len() {
-            let upgraded =
-                render(&Topology { builds: [(node, build)].into(), ..founded.clone() }).launch()?;
-            let original = later.launch()?;
+            let upgraded = render(&Topology { builds: [(node, build)].into(), ..founded.clone() });
+            later_commands(&upgraded, spec)?;
+            let (upgraded, original) = (upgraded.launch()?, later.launch()?);
             require!(
                 (upgraded.command, upgraded.env, upgraded.files)
                     != (original.command, original.env, original.files)
@@ -264,4 +263,12 @@ fn templates(plan: &Plan, group: &NodeGroup, spec: &Group, path: &str) -> Checke
         }
     }
     Ok(())
+}
+
+/// Renders the commands that may run once the cluster has been founded.
+fn later_commands(renderer: &Renderer, spec: &Group) -> Checked {
+    renderer.readiness().and(renderer.leads()).and(renderer.repair())?;
+    spec.actions
+        .keys()
+        .try_for_each(|name| renderer.action(name).and(renderer.action_probe(name, "1")).map(drop))
 }

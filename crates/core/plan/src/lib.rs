@@ -5,6 +5,7 @@
 //! reported at its line. A [`Plan`] value has passed those checks and has its variables substituted. It is
 //! sent between the roles of a run as JSON.
 
+mod absent_commands;
 mod action;
 mod adapter;
 mod check;

@@ -167,7 +167,7 @@ impl Renderer<'_> {
     }
 
     pub fn readiness(&self) -> Result<Vec<String>, PlanError> {
-        self.command("readiness", &self.spec.readiness, &self.scope)
+        self.command_for_all("readiness", &self.spec.readiness, &self.scope)
     }
 
     pub fn setup(&self) -> Result<Vec<String>, PlanError> {
@@ -178,22 +178,26 @@ impl Renderer<'_> {
     }
 
     pub fn repair(&self) -> Result<Vec<String>, PlanError> {
-        self.command("repair", &self.spec.repair, &self.scope)
+        self.command_for_all("repair", &self.spec.repair, &self.scope)
     }
 
     pub fn leads(&self) -> Result<Vec<String>, PlanError> {
-        self.command("leads", &self.spec.leads, &self.scope)
+        self.command_for_all("leads", &self.spec.leads, &self.scope)
     }
 
     pub fn action(&self, name: &str) -> Result<Vec<String>, PlanError> {
         let Some(action) = self.spec.actions.get(name) else { return Ok(Vec::new()) };
-        self.command(&format!("actions.{name}.run"), &action.run, &self.scope)
+        self.command_for_all(&format!("actions.{name}.run"), &action.run, &self.scope)
     }
 
     /// `output` is what the action printed.
     pub fn action_probe(&self, name: &str, output: &str) -> Result<Vec<String>, PlanError> {
         let Some(action) = self.spec.actions.get(name) else { return Ok(Vec::new()) };
-        self.command(&format!("actions.{name}.probe"), &action.probe, &self.scope.with(context! { output }))
+        self.command_for_all(
+            &format!("actions.{name}.probe"),
+            &action.probe,
+            &self.scope.with(context! { output }),
+        )
     }
 
     /// A check belongs to the store, and to no group.
@@ -212,6 +216,29 @@ impl Renderer<'_> {
             Some(image) => [image.entrypoint, args].concat(),
             None => [command, args].concat(),
         })
+    }
+
+    /// Whether `command` is empty for this node, both with and without an action's `output`.
+    pub(crate) fn gives_nothing(&self, command: &CommandTemplate) -> bool {
+        ["1", ""].iter().all(|output| {
+            self.command("", command, &self.scope.with(context! { output })).is_ok_and(|it| it.is_empty())
+        })
+    }
+
+    /// A command that the rules take every node of the group to have, if the plan has it.
+    fn command_for_all(
+        &self,
+        field: &str,
+        command: &CommandTemplate,
+        scope: &Scope,
+    ) -> Result<Vec<String>, PlanError> {
+        let rendered = self.command(field, command, scope)?;
+        if rendered.is_empty() && !command.is_empty() {
+            let problem =
+                "this gives a command only in some cases; give one for every node at all times, or for none";
+            return Err(PlanError::at(format!("{}.{field}", self.path), problem));
+        }
+        Ok(rendered)
     }
 
     fn command(

@@ -52,6 +52,7 @@ pub(crate) fn check(plan: &Plan) -> Checked {
     for (index, each) in plan.faults.scripts.iter().enumerate() {
         script(plan, each, &format!("faults.scripts.{index}"))?;
     }
+    watch_under_faults(plan)?;
     room_for_faults(plan)
 }
 
@@ -620,6 +621,22 @@ fn victim(plan: &Plan, script: &Script, name: &str, field: &str) -> Checked {
         node.is_none_or(|node| !script.candidates(&plan.store).contains(&node)),
         field,
         "a role might be bound to {name}; give it a role too{or_a_group}"
+    );
+    Ok(())
+}
+
+/// A pass of `watch` needs an event from a poll that began while a fault was in force.
+fn watch_under_faults(plan: &Plan) -> Checked {
+    let kinds = plan.faults.planned_kinds();
+    let leaves_a_process = |kind: &FaultKind| !kind.stops_node() || *kind == FaultKind::Pause;
+    require!(
+        !matches!(plan.workload.model.group(), Some(GroupModel::Watch(_)))
+            || plan.store.nodes > 1
+            || kinds.is_empty()
+            || kinds.iter().any(leaves_a_process),
+        "workload.model",
+        "a watch must deliver an event during a fault, and each planned fault leaves the only node dead; \
+         add a fault such as `pause`, or more nodes"
     );
     Ok(())
 }

@@ -86,6 +86,11 @@ pub struct Store {
     /// Whether each declared action must occur. A hunt asks that only of the first run that declares it.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub require_actions: bool,
+    /// Whether the adapter's own `compact` is left out, as it is under `watch` unless the plan names it. Runs write this
+    /// into the plans that they save.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(extend("readOnly" = true))]
+    pub withholds_compaction: bool,
     /// Commands that test the whole cluster after each recovery.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub checks: BTreeMap<String, Check>,

@@ -128,14 +128,27 @@ fn environment<'a>() -> Environment<'a> {
     environment.set_fuel(Some(MAX_INSTRUCTIONS));
     environment.set_formatter(write_value);
     environment.add_filter("each", each);
+    environment.add_filter("join", join);
     environment
 }
 
-/// Jinja writes a flag as Python does, `True`, which a store's options seldom accept.
+/// Jinja writes as Python does, `True` and `None`, which a store's options seldom accept.
 fn write_value(out: &mut Output, state: &State, value: &Value) -> Result<(), minijinja::Error> {
     match value.kind() {
-        ValueKind::Bool => escape_formatter(out, state, &Value::from(value.is_true().to_string())),
+        ValueKind::Bool | ValueKind::None => escape_formatter(out, state, &Value::from(text_of(value)?)),
         _ => escape_formatter(out, state, value),
+    }
+}
+
+fn text_of(value: &Value) -> Result<String, minijinja::Error> {
+    match value.kind() {
+        ValueKind::Bool => Ok(value.is_true().to_string()),
+        ValueKind::None => Ok(String::new()),
+        ValueKind::Undefined => Err(minijinja::Error::new(
+            minijinja::ErrorKind::InvalidOperation,
+            "an item has no value; check its names, and end any `if` with `else none`",
+        )),
+        _ => Ok(value.to_string()),
     }
 }
 
@@ -143,10 +156,21 @@ fn write_value(out: &mut Output, state: &State, value: &Value) -> Result<(), min
 fn each(nodes: Vec<Value>, pattern: &str) -> Result<Vec<String>, minijinja::Error> {
     let fill = |node: &Value| {
         node.try_iter()?.try_fold(pattern.to_owned(), |text, field| {
-            Ok(text.replace(&format!("{{{field}}}"), &node.get_item(&field)?.to_string()))
+            let placeholder = format!("{{{field}}}");
+            if !text.contains(&placeholder) {
+                return Ok(text);
+            }
+            Ok(text.replace(&placeholder, &text_of(&node.get_item(&field)?)?))
         })
     };
     nodes.iter().map(fill).collect()
+}
+
+/// Leaves out `none`, as a command does. Jinja's own filter takes a misspelt name for empty text.
+fn join(state: &State, items: Value, separator: Option<String>) -> Result<String, minijinja::Error> {
+    let items = state.apply_filter("list", &[items])?;
+    let texts = items.try_iter()?.filter(|item| !item.is_none()).map(|item| text_of(&item));
+    Ok(texts.collect::<Result<Vec<_>, _>>()?.join(&separator.unwrap_or_default()))
 }
 
 #[cfg(test)]

@@ -92,3 +92,60 @@ fn a_command_that_gives_no_list_of_arguments_is_refused_at_its_line() {
         assert!(error.starts_with("db.toml:5:") && error.contains(remedy), "{error}");
     }
 }
+
+#[test]
+fn a_command_that_gives_none_is_absent_for_every_rule() {
+    const NONE: &str = "\"{{ ['tool'] if has_tool else none }}\"";
+    let with = |fields: &str, has_tool| {
+        let text = format!("vars.has_tool = false\nstore.command = ['db']\n{}", fields.replace("NONE", NONE));
+        parse(&text, &[("has_tool", has_tool)])
+    };
+    for (fields, remedy) in [
+        (
+            "store.actions.save = { inside = true, run = ['true'], probe = NONE }",
+            "give both `run` and `probe`",
+        ),
+        (
+            "store.actions.save = { inside = true, run = NONE, probe = ['true'] }",
+            "give both `run` and `probe`",
+        ),
+        ("store.readiness = NONE\nstore.setup = ['tool']", "give a `readiness`"),
+    ] {
+        with(fields, "true").unwrap();
+        assert!(with(fields, "false").unwrap_err().contains(remedy), "{fields}");
+    }
+    let plan = with("store.repair = NONE", "false").unwrap();
+    assert!(plan.store.repair.is_empty());
+    let overrides = Overrides { vars: vec![("has_tool".into(), "true".into())], ..Overrides::default() };
+    Plan::parse(&plan.to_toml().unwrap(), Path::new(""), &overrides).unwrap_err();
+}
+
+#[test]
+fn a_probe_that_is_there_only_in_some_cases_confirms_nothing() {
+    let with_probe = |condition: &str| {
+        let probe = format!("{{{{ ['test'] if {condition} else none }}}}");
+        parse(
+            &format!("store.command = ['db']\nstore.actions.save = {{ run = ['true'], probe = {probe:?} }}"),
+            &[],
+        )
+    };
+    assert!(with_probe("node.index == 0").unwrap_err().contains("only in some cases"));
+    let plan = with_probe("output").unwrap();
+    let renderer = plan.renderer(NodeId(0), &Topology::founded(&plan.store), |_| Ipv4Addr::LOCALHOST);
+    renderer.action_probe("save", "").unwrap_err();
+}
+
+#[test]
+fn none_a_flag_and_a_misspelt_name_mean_the_same_in_every_template() {
+    let arguments = |template: &str| {
+        with_command(&format!("['db', {template:?}]")).map(|it| command_of(&it)[1..].to_vec())
+    };
+    assert_eq!(arguments("{{ '--fast' if false else none }}").unwrap(), [""; 0]);
+    assert_eq!(arguments("{{ peers | each('{founding}') | join(',') }}").unwrap(), ["true,true"]);
+    assert_eq!(arguments("{{ [1, none, false, 'a'] | join(',') }}").unwrap(), ["1,false,a"]);
+    for misspelt in
+        ["{{ nodes | map(attribute='adress') | join }}", "{{ ndoes | join }}", "{{ nodes | each('{zone}') }}"]
+    {
+        assert!(arguments(misspelt).unwrap_err().contains("has no value"), "{misspelt}");
+    }
+}
