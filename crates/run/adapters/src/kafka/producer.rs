@@ -90,7 +90,7 @@ impl Producer {
         let request = ProduceRequest::default()
             .with_transactional_id(self.transactional_id.clone())
             .with_acks(if self.acks == KafkaAcks::All { -1 } else { 1 })
-            .with_timeout_ms(router.attempt_timeout().as_millis() as i32)
+            .with_timeout_ms(router.target.timeout.as_millis() as i32)
             .with_topic_data(vec![topic]);
         let response = router.call_with_retries(&Destination::Leader(key, partition), &request).await?;
         let appended = response.responses.iter().flat_map(|topic| &topic.partition_responses).next();

@@ -60,8 +60,11 @@ impl Server {
         self.client.connection_state() == State::Connected
     }
 
+    /// The library's own timeout would drop a reply that the caller still awaits.
     fn jetstream(&self) -> jetstream::Context {
-        jetstream::new(self.client.clone())
+        let mut jetstream = jetstream::new(self.client.clone());
+        jetstream.set_timeout(Duration::MAX);
+        jetstream
     }
 
     async fn request(&self, subject: String, request: async_nats::Request) -> Result<Message, Failure> {
