@@ -34,5 +34,5 @@ Status: fixed, with a limit.
 
 ## The limit
 
-Some damage leaves exactly a prefix of a correct reply, which no tester can tell from a stall: a count of RESP elements or an AMQP body size that is too great, a trailer's length after a long reply, and a length in an etcd watch until later frames fill it.
+Some damage leaves exactly a prefix of a correct reply, which no tester can tell from a stall: a count of RESP elements or an AMQP body size that is too great, a trailer's length after a long reply, and a length in an etcd watch until later frames fill it. [Y-201](Y-201-data-frame-that-takes-from-its-trailer.md) covers a frame that the next one does fill.
 Nothing below an adapter program knows its protocol, so a program must find such a frame itself. In none of these does a client get a wrong value, and later bytes that complete the frame are decoded and checked.

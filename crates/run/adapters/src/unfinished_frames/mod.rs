@@ -92,15 +92,18 @@ impl Frames {
         Frames { protocol, unfinished: Vec::new() }
     }
 
-    /// Whether these `bytes` leave a frame unfinished that has already ended.
+    /// Whether these `bytes` show a frame that has ended before its stated length.
     fn overrun_after(&mut self, bytes: &[u8]) -> bool {
         let Frames { protocol, unfinished } = self;
+        let (whole, has_overrun);
         if unfinished.is_empty() {
-            unfinished.extend_from_slice(&bytes[protocol.length_of_whole_frames(bytes)..]);
+            (whole, has_overrun) = protocol.whole_frames(bytes);
+            unfinished.extend_from_slice(&bytes[whole..]);
         } else {
             unfinished.extend_from_slice(bytes);
-            unfinished.drain(..protocol.length_of_whole_frames(unfinished));
+            (whole, has_overrun) = protocol.whole_frames(unfinished);
+            unfinished.drain(..whole);
         }
-        (protocol.length)(unfinished).is_some() && (protocol.has_ended)(unfinished)
+        has_overrun || (protocol.length)(unfinished).is_some() && (protocol.has_ended)(unfinished)
     }
 }

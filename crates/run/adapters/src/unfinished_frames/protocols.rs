@@ -11,18 +11,23 @@ pub(crate) struct Protocol {
     pub(super) length: fn(&[u8]) -> Option<usize>,
     /// Whether no correct frame begins with these bytes, which have a whole header and less than it states.
     pub(super) has_ended: fn(&[u8]) -> bool,
+    /// Whether the frame of this length, with which these bytes begin, has been filled from the frame after it. Most
+    /// libraries see that for themselves.
+    pub(super) has_taken_from_next: fn(&[u8], usize) -> bool,
     /// Whether these bytes end inside a part of a frame that shows no end of its own, and is so short that no store stalls
     /// within it.
     pub(super) is_written_whole: fn(&[u8]) -> bool,
 }
 
 impl Protocol {
-    pub(super) fn length_of_whole_frames(&self, bytes: &[u8]) -> usize {
-        let mut rest = bytes;
-        while let Some(next) = (self.length)(rest).and_then(|length| rest.get(length..)) {
-            rest = next;
+    /// The length of the whole frames that `bytes` begin with, and whether any of them has taken bytes from the next.
+    pub(super) fn whole_frames(&self, bytes: &[u8]) -> (usize, bool) {
+        let (mut rest, mut has_overrun) = (bytes, false);
+        while let Some(length) = (self.length)(rest).filter(|length| *length <= rest.len()) {
+            has_overrun |= (self.has_taken_from_next)(rest, length);
+            rest = &rest[length..];
         }
-        bytes.len() - rest.len()
+        (bytes.len() - rest.len(), has_overrun)
     }
 }
 
@@ -42,30 +47,40 @@ pub(crate) const POSTGRES: Protocol = Protocol {
         [.., b'Z', 0, 0, 0, 5, b'I' | b'T' | b'E'] => true,
         _ => false,
     },
+    has_taken_from_next: |_, _| false,
     is_written_whole: |_| false,
 };
 
 /// A length in 3 bytes, a type, flags and a stream. A gRPC call ends with a frame of headers, its trailer.
 pub(crate) const HTTP2: Protocol = Protocol {
     length: |bytes| Some(HTTP2_HEADER + (length_at(bytes.get(..HTTP2_HEADER)?, 0)? >> 8)),
-    has_ended: |frame| {
-        const RST_STREAM: u8 = 3;
-        const PING: u8 = 6;
-        const WINDOW_UPDATE: u8 = 8;
-        let (header, payload) = frame.split_at(HTTP2_HEADER);
-        let is_trailer = |other: &[u8]| matches!(other, [0, _, _, HEADERS, END_STREAM_AND_HEADERS, stream @ ..] if *stream == header[5..]);
-        match header[3] {
-            ..=HEADERS => payload.windows(HTTP2_HEADER).any(is_trailer),
-            RST_STREAM | WINDOW_UPDATE => header[..3] != [0, 0, 4],
-            PING => header[..3] != [0, 0, 8],
-            _ => false,
-        }
+    has_ended: is_impossible_http2,
+    // The library passes no message on until its trailer has come. That may begin at the frame's last byte.
+    has_taken_from_next: |bytes, length| {
+        is_impossible_http2(&bytes[..bytes.len().min(length + HTTP2_HEADER - 1)])
     },
     is_written_whole: |bytes| matches!(bytes, [_, _, _, HEADERS, END_STREAM_AND_HEADERS, _, _, _, _, _, ..]),
 };
 const HTTP2_HEADER: usize = 9;
 const HEADERS: u8 = 1;
 const END_STREAM_AND_HEADERS: u8 = 5;
+
+fn is_impossible_http2(frame: &[u8]) -> bool {
+    const RST_STREAM: u8 = 3;
+    const PUSH_PROMISE: u8 = 5;
+    const PING: u8 = 6;
+    const WINDOW_UPDATE: u8 = 8;
+    let (header, payload) = frame.split_at(HTTP2_HEADER);
+    let is_trailer = |other: &[u8]| matches!(other, [0, _, _, HEADERS, END_STREAM_AND_HEADERS, stream @ ..] if *stream == header[5..]);
+    // The client allows no push, and its own streams have odd numbers.
+    match header[3] {
+        ..=HEADERS => header[8].is_multiple_of(2) || payload.windows(HTTP2_HEADER).any(is_trailer),
+        PUSH_PROMISE => true,
+        RST_STREAM | WINDOW_UPDATE => header[..3] != [0, 0, 4],
+        PING => header[..3] != [0, 0, 8],
+        _ => false,
+    }
+}
 
 /// A type, a channel, a length, the payload and a byte that ends the frame.
 pub(crate) const AMQP: Protocol = Protocol {
@@ -83,6 +98,7 @@ pub(crate) const AMQP: Protocol = Protocol {
         };
         rest.is_some_and(|rest| rest.starts_with(&[END]))
     },
+    has_taken_from_next: |_, _| false,
     is_written_whole: |_| false,
 };
 
@@ -103,6 +119,7 @@ pub(crate) const ZOOKEEPER: Protocol = Protocol {
             _ => false,
         }
     },
+    has_taken_from_next: |_, _| false,
     is_written_whole: |_| false,
 };
 
@@ -122,6 +139,7 @@ pub(crate) const NATS: Protocol = Protocol {
         let empty_line = sent_headers.windows(4).position(|it| it == b"\r\n\r\n");
         payload.contains(&b'\r') || empty_line.is_some_and(|at| at + 4 < headers)
     },
+    has_taken_from_next: |_, _| false,
     is_written_whole: |_| false,
 };
 

@@ -84,7 +84,7 @@ fn overruns(protocol: Protocol, bytes: &[u8], bytes_a_read: usize) -> bool {
 fn no_prefix_of_a_correct_reply_has_ended() {
     for (name, protocol, frames, _) in replies() {
         let twice = frames.iter().flat_map(|frame| frame(0)).collect::<Vec<_>>().repeat(2);
-        assert_eq!(protocol.length_of_whole_frames(&twice), twice.len(), "{name}");
+        assert_eq!(protocol.whole_frames(&twice).0, twice.len(), "{name}");
         for bytes_a_read in 1..=twice.len() {
             assert!(!overruns(protocol, &twice, bytes_a_read), "{name}, {bytes_a_read} bytes a read");
         }
@@ -107,6 +107,18 @@ fn a_frame_whose_length_reaches_beyond_its_reply_has_ended() {
     }
 }
 
+#[test]
+fn a_data_frame_that_takes_any_part_of_the_next_frame_has_ended() {
+    let (_, protocol, frames, _) = replies().into_iter().find(|(name, ..)| *name == "a call").unwrap();
+    let [_, _, data, trailer] = &frames[..] else { panic!("a call has four frames") };
+    for excess in 1..=trailer(0).len() as u32 {
+        let reply = [data(excess), trailer(0)].concat();
+        assert!(overruns(protocol, &reply, reply.len()), "by {excess}");
+    }
+    // A watch has no trailer.
+    assert!(overruns(protocol, &[data(1), data(0)].concat(), 1));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, ..ProptestConfig::default() })]
 
@@ -120,7 +132,7 @@ proptest! {
             edits.iter().for_each(|(index, byte)| *index.get_mut(&mut reply) = *byte);
             let mut frames = Frames::new(protocol);
             reply.chunks(bytes_a_read).for_each(|read| _ = frames.overrun_after(read));
-            prop_assert_eq!(frames.unfinished.len(), reply.len() - protocol.length_of_whole_frames(&reply));
+            prop_assert_eq!(frames.unfinished.len(), reply.len() - protocol.whole_frames(&reply).0);
         }
     }
 }
