@@ -1,6 +1,8 @@
 //! What operators do to etcd, and how each action shows.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::net::IpAddr;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use etcd::cluster::{AddMember, Defragment, ListMembers, Member, MoveLeader, RemoveMember};
 use etcd::kv::Range;
 use etcd::status::Status;
@@ -54,15 +56,15 @@ impl Etcd {
             }
             ADD_MEMBER => {
                 let (peer, members) = self.members_without_asking(node).await?;
-                let theirs = self.find(&members, peer).and_then(|member| member.peer_urls.first());
+                let theirs = self.find(&members, peer)?.and_then(|member| member.peer_urls.first());
                 let url = theirs.with_context(|| format!("{peer} is not in its own list of members"))?;
-                let peer_urls = vec![url.replace(&self.host(peer), &self.host(node))];
+                let peer_urls = vec![url_like(url, node, self.target.address(node).ip())];
                 self.dial(peer).await?.call(AddMember { peer_urls }).await?;
                 Ok(String::new())
             }
             REMOVE_MEMBER => {
                 let (peer, members) = self.members_without_asking(node).await?;
-                let id = self.find(&members, node).with_context(|| format!("{node} is not a member"))?.id;
+                let id = self.find(&members, node)?.with_context(|| format!("{node} is not a member"))?.id;
                 self.dial(peer).await?.call(RemoveMember { id }).await?;
                 Ok(String::new())
             }
@@ -101,7 +103,7 @@ impl Etcd {
             }
             ADD_MEMBER | REMOVE_MEMBER => {
                 let (peer, members) = self.members_without_asking(node).await?;
-                let is_member = self.find(&members, node).is_some();
+                let is_member = self.find(&members, node)?.is_some();
                 let seen = format!(
                     "{peer} lists {} members, {} {node}",
                     members.len(),
@@ -139,12 +141,63 @@ impl Etcd {
         Ok((peer, members))
     }
 
-    fn find<'a>(&self, members: &'a [Member], node: NodeId) -> Option<&'a Member> {
-        members.iter().find(|member| member.peer_urls.iter().any(|url| url.contains(&self.host(node))))
+    fn find<'a>(&self, members: &'a [Member], node: NodeId) -> Result<Option<&'a Member>> {
+        member_at(members, self.target.address(node).ip(), |host| self.target.resolve(host))
     }
+}
 
-    /// As it appears in a URL.
-    fn host(&self, node: NodeId) -> String {
-        format!("//{}:", self.target.address(node).ip())
+/// Fails if there is none and some member's host is unknown, since that member may be the one.
+fn member_at(
+    members: &[Member],
+    address: IpAddr,
+    resolve: impl Fn(&str) -> Result<IpAddr>,
+) -> Result<Option<&Member>> {
+    let mut absence = Ok(None);
+    for member in members {
+        let addresses = Vec::from_iter(member.peer_urls.iter().filter_map(|url| resolve(host_of(url)).ok()));
+        if addresses.contains(&address) {
+            return Ok(Some(member));
+        }
+        if addresses.is_empty() {
+            let urls = &member.peer_urls;
+            absence = Err(anyhow!("a member's peer URLs are {urls:?}; use a node's name or address in them"));
+        }
+    }
+    absence
+}
+
+fn host_of(url: &str) -> &str {
+    let authority = url.split_once("//").map_or(url, |(_, rest)| rest);
+    authority.split([':', '/']).next().unwrap_or_default()
+}
+
+/// The peer URL of a `node` at this `address`. A joining member must advertise the very same, so it has the form of
+/// another member's `url`.
+fn url_like(url: &str, node: NodeId, address: IpAddr) -> String {
+    let theirs = host_of(url);
+    let own = if theirs.parse::<IpAddr>().is_ok() { address.to_string() } else { node.to_string() };
+    url.replacen(&format!("//{theirs}"), &format!("//{own}"), 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_is_found_by_name_or_address_and_is_absent_only_if_all_others_are_known() {
+        let address = |last| IpAddr::from([10, 0, 0, last]);
+        let resolve = |host: &str| if host == "n1" { Ok(address(1)) } else { Ok(host.parse()?) };
+        let is_listed = |urls: &[&str], last| {
+            let member = |url: &&str| Member { peer_urls: vec![url.to_string()], ..Member::default() };
+            let members = Vec::from_iter(urls.iter().map(member));
+            member_at(&members, address(last), resolve).ok().map(|found| found.is_some())
+        };
+        let known = ["http://n1:2380", "https://10.0.0.2:2380"];
+        assert_eq!([1, 2, 3].map(|last| is_listed(&known, last)), [Some(true), Some(true), Some(false)]);
+        assert_eq!([1, 3].map(|last| is_listed(&["http://db:2380", known[0]], last)), [Some(true), None]);
+        assert_eq!(
+            known.map(|url| url_like(url, NodeId(2), address(3))),
+            ["http://n3:2380", "https://10.0.0.3:2380"]
+        );
     }
 }
