@@ -564,6 +564,68 @@ fn a_damaged_reply_reported_as_unknown() {
 }
 
 #[test]
+fn a_damaged_reply_that_is_asked_for_again() {
+    let read = r#"        return {"value": self.call("GET", key)}"#;
+    let again = r#"        value = self.call("GET", key)
+        return {"value": self.call("GET", key) if value and not value.isascii() else value}"#;
+    assert_breaks(read, again, &["a damaged reply is not hidden"]);
+    let get = r#"value = self.call("GET", key)"#;
+    let client = hex_client("eventual", "value", "raise")
+        .replace(get, &format!("{get}\n        if value and not value.isascii(): {get}"));
+    let result = findings_under("'eventual'", &client, 1);
+    assert!(result.contains("answered with the undamaged value"), "{result}");
+}
+
+#[test]
+fn a_write_that_is_called_failed_at_its_sixth_reply() {
+    let methods = r#"    models = ["weak-reads"]
+
+    def weak_reads_read(self, key, args, settings):
+        return self.read(key)
+
+    def weak_reads_cas(self, key, args, settings):
+        for _ in range(5):
+            self.ready()
+        try:
+            answer = self.cas(key, args["expect"], args["value"])
+        except OSError:
+            raise Failed("lost")
+        return "written" if answer["swapped"] else "refused""#;
+    let result = findings_under("'weak-reads'", methods, 1);
+    assert_eq!(result.matches("was lost, and the adapter answered failed").count(), 2, "{result}");
+}
+
+#[test]
+fn a_mix_with_no_write_needs_none() {
+    let user_dir = starter();
+    user_dir.run("sed -i 's/^mix.*/mix = { read = 1, cas = 1 }/' plan.toml", 0);
+    user_dir.edit("client.py", "def write(", "def unused(");
+    assert_eq!(user_dir.json("faultline conform plan.toml", 0)["conforms"], true);
+}
+
+#[test]
+fn a_fifo_queue_with_receipts_conforms_unless_an_ack_is_made_up() {
+    for (reaction, status) in [("raise", 0), ("pass", 1)] {
+        let methods = format!(
+            r#"    def enqueue(self, key, value):
+        self.call("ENQUEUE", key, value)
+
+    def dequeue(self, key):
+        message = self.call("RESERVE", key)
+        return {{"value": message[1], "receipt": message[0]}} if message else {{"value": None}}
+
+    def ack(self, key, receipt):
+        try:
+            self.call("ACK", key, str(receipt))
+        except OSError:
+            {reaction}"#
+        );
+        let result = findings_under("'fifo-queue'", &methods, status);
+        assert_eq!(result.contains("An ack never reached the store"), status == 1, "{result}");
+    }
+}
+
+#[test]
 fn an_absent_key_read_as_empty() {
     let read = r#"self.call("GET", key)"#;
     assert_breaks(read, &format!("{read} or ''"), &["a key that was never written is absent"]);

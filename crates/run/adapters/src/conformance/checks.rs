@@ -11,14 +11,15 @@ use plan::{Plan, Workload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::conformance::damage::Search;
 use crate::conformance::example::within;
+use crate::conformance::leaders;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::setup::await_ready;
 use crate::conformance::values::{AWKWARD, Values};
 use crate::conformance::warm_up::once_warm;
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
-use crate::conformance::{damage, leaders};
 use crate::{Adapter, Client, Failure, Key, Request, Response, hang_detection_time};
 
 /// How long a write is watched for, after the adapter has answered, in case it is yet to be sent again.
@@ -144,8 +145,11 @@ impl<'a> Checker<'a> {
             let mistake = if matches!(first_swaps, Ok(None)) { self.swaps().await } else { first_swaps };
             checks.push(check_of("cas swaps only when it finds what it expects", mistake));
         }
-        if self.workload.model == Model::AtLeastOnceQueue {
+        if self.workload.model == Model::AtLeastOnceQueue || self.watched_key.has_receipts {
             checks.push(check_of("a dequeue does not acknowledge", self.early_ack().await));
+        }
+        if self.workload.model == Model::FifoQueue && self.watched_key.has_receipts {
+            checks.push(check_of("an ack is ok only once the store has taken it", self.made_up_ack().await));
         }
         if self.workload.mix().delete > 0 {
             checks.push(check_of("a deleted key is absent", self.deletion().await));
@@ -193,26 +197,58 @@ impl<'a> Checker<'a> {
         Ok(is_lost.then(|| was_reset("A value that had been written was gone.")))
     }
 
-    /// A driver acknowledges a delivery only once it is recorded, so one that is not acknowledged must come again.
-    async fn early_ack(&mut self) -> Result<Option<String>> {
+    /// A relayed client that holds a delivery, which it has yet to acknowledge.
+    async fn client_with_a_delivery(&mut self) -> Result<Box<dyn Client>> {
         let mut client = self.relayed_client().await?;
         // The second copy's consumer could be given the message, so it has none meanwhile.
-        self.watched_key.reconnect(self.direct.as_ref()).await?;
-        let taken = async {
-            let (value, deadline) = (self.value("0b"), Instant::now() + ANSWER_TIMEOUT);
-            within(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(&value))).await?;
-            loop {
-                match within(ANSWER_TIMEOUT, client.perform(Request::Dequeue { key: KEY })).await {
-                    Ok(Response::Value(Some(_)) | Response::Delivered(_)) => return anyhow::Ok(()),
-                    _ => ensure!(Instant::now() < deadline, "a message was not delivered"),
-                }
-                sleep(POLL).await;
+        self.watched_key.reconnect().await?;
+        let (value, deadline) = (self.value("0b"), Instant::now() + ANSWER_TIMEOUT);
+        within(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(&value))).await?;
+        loop {
+            match within(ANSWER_TIMEOUT, client.perform(Request::Dequeue { key: KEY })).await {
+                Ok(Response::Value(Some(_)) | Response::Delivered(_)) => return Ok(client),
+                _ => ensure!(Instant::now() < deadline, "a message was not delivered"),
             }
-        };
-        taken.await?;
-        drop(client);
+            sleep(POLL).await;
+        }
+    }
+
+    /// In a FIFO queue an `ack` completes its dequeue, so the message must never come again after one that was `ok`.
+    async fn made_up_ack(&mut self) -> Result<Option<String>> {
+        for loss in [Loss::Silence, Loss::HangUp] {
+            let mut client = self.client_with_a_delivery().await?;
+            let answer = timeout(self.answer_wait, client.acknowledge());
+            let answer = self.relay.swallow(loss, 3 * self.workload.timeout, answer).await;
+            drop(client);
+            self.await_redeliveries(1).await?;
+            if let Some(Ok(Ok(()))) = answer {
+                return Ok(Some(
+                    "An ack never reached the store, yet the adapter answered ok. Wait for the store's reply, and don't \
+                     ignore the client library's errors, or the store will seem to deliver a message twice."
+                        .into(),
+                ));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Closes the relayed consumers, and returns how many of the `expected` messages the queue then gives.
+    async fn await_redeliveries(&mut self, expected: usize) -> Result<usize> {
         self.relayed.close_consumers().await;
-        let is_lost = self.await_effect(self.workload.redelivery + ANSWER_TIMEOUT).await?.is_empty();
+        let mut count = 0;
+        while count < expected
+            && let more @ 1.. = self.await_effect(self.workload.redelivery + ANSWER_TIMEOUT).await?.len()
+        {
+            count += more;
+        }
+        Ok(count)
+    }
+
+    /// A driver acknowledges a delivery only once it is recorded, so one that is not acknowledged must come again.
+    async fn early_ack(&mut self) -> Result<Option<String>> {
+        let client = self.client_with_a_delivery().await?;
+        drop(client);
+        let is_lost = self.await_redeliveries(1).await? == 0;
         Ok(is_lost.then(|| {
             "A delivery that got no `ack` never came again. Turn off the client library's automatic \
              acknowledgement and give a `receipt`, or the store will seem to lose messages."
@@ -253,13 +289,23 @@ impl<'a> Checker<'a> {
     }
 
     async fn damage_a_reply(&mut self) -> Result<Option<Check>> {
-        let (mut client, value) = (self.relayed_client().await?, self.value("08"));
-        self.watched_key.ask(self.watched_key.putting(&value)).await?;
-        self.missing_answers.take();
-        let answer = within(self.answer_wait, client.perform(self.watched_key.getting()));
-        let answer = self.relay.damage(value.len(), answer).await;
-        self.relayed.await_abandoned().await;
-        Ok(answer.map(|answer| damage::check(answer, &self.missing_answers)))
+        for search in Search::IN_TURN {
+            let (mut client, value) = (self.relayed_client().await?, self.value("08"));
+            self.watched_key.ask(self.watched_key.putting(&value)).await?;
+            self.missing_answers.take();
+            let answer = within(self.answer_wait, client.perform(self.watched_key.getting()));
+            let answer = self.relay.damage(search, &value, answer).await;
+            self.relayed.await_abandoned().await;
+            let is_intact = |response| match response {
+                Response::Value(Some(read)) | Response::Delivered(read) => read == value,
+                Response::List(list) => list.contains(&value),
+                _ => false,
+            };
+            if let Some(answer) = answer {
+                return Ok(search.check(answer.map(is_intact), &self.missing_answers));
+            }
+        }
+        Ok(None)
     }
 
     /// A client that has already written, so that the time a program takes to start is not taken from a check.
@@ -277,7 +323,7 @@ impl<'a> Checker<'a> {
 
     async fn client_that_wrote(&self, value: &[u8]) -> Result<Box<dyn Client>> {
         once_warm(self.workload.timeout, async || {
-            let mut client = timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await??;
+            let mut client = self.watched_key.connect(self.relayed.as_ref(), self.watched_key.node()).await?;
             timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(value))).await??;
             Ok(client)
         })
@@ -400,7 +446,7 @@ impl<'a> Checker<'a> {
                 }
                 while replies.recv().await.is_some_and(|reply| !reply.lose(loss)) {}
             };
-            let mut answer = pin!(client.perform(Request::Dequeue { key: KEY }));
+            let mut answer = client.perform(Request::Dequeue { key: KEY });
             tokio::select! {
                 biased;
                 lost = timeout(ANSWER_TIMEOUT, lose) => lost.context("the store never replied")?,
@@ -408,6 +454,18 @@ impl<'a> Checker<'a> {
             }
             let answer = timeout(self.answer_wait, answer).await.ok();
             sleep(RETRY_WINDOW).await;
+            if self.watched_key.has_receipts {
+                // A strict queue gives nothing until the lost delivery is due again, and that dequeue then had no effect.
+                drop(client);
+                let left = self.await_redeliveries(messages.len()).await?;
+                let answer =
+                    answer.filter(|it| left < messages.len() || !matches!(it, Err(Failure::Certain(_))));
+                return Ok(LostReplyOutcome {
+                    operation: Operation::Dequeue,
+                    answer,
+                    landed_again: left == 0,
+                });
+            }
             let left = self.watched_key.take().await?.len();
             // An adapter may repeat a step that comes before the dequeue itself, and then has its one message.
             if left == 0 || left == 1 && !matches!(answer, Some(Ok(_))) {

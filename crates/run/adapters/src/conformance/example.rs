@@ -18,15 +18,19 @@ use history::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::checks::{Check, check_of, made_up};
+use crate::conformance::damage::Search;
+use crate::conformance::leaders;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::values::{AWKWARD, DIGITS, Values};
 use crate::conformance::watched_key::ANSWER_TIMEOUT;
-use crate::conformance::{damage, leaders};
 use crate::{Adapter, Client, Failure, Key, visit_reply_values};
 
-/// A call may take several exchanges with the store. The first so many replies are each lost in turn.
-const MAX_REPLIES: usize = 4;
+/// A call may take several exchanges with the store, and each reply is lost in turn. The rule can't be checked for a call
+/// that has this many.
+const MAX_REPLIES: usize = 64;
+/// A consumer gets replies for as long as it cares to wait, so only its first are lost.
+const REPLIES_OF_A_CONSUMER: usize = 4;
 /// How long to wait after a lost reply for a retry to take effect.
 const RETRY_WAIT: Duration = Duration::from_millis(200);
 
@@ -144,19 +148,27 @@ impl Example {
 
     /// Repeats the `example` up to the first call that returned a value.
     async fn damage_a_reply(&mut self, example: &[Op]) -> Result<Option<Check>> {
-        let (group, mut client) = (self.new_group(), self.connect().await?);
-        self.missing_answers.take();
-        for op in example {
-            let (Call::Group(call), Some(Reply::Group(reply))) = (&op.call, op.reply()) else { break };
-            let (mut request, mut has_values) = (GroupCall::clone(call), false);
-            request.visit_values(&mut |value| self.values.encode(value));
-            visit_reply_values(call, reply, |_, _| has_values = true);
-            let answer = within(self.answer_wait, client.perform_call(group, &request));
-            if !has_values {
-                answer.await.ok();
-            } else if let Some(answer) = self.relay.damage(self.values.size, answer).await {
-                self.adapter.await_abandoned().await;
-                return Ok(Some(damage::check(answer, &self.missing_answers)));
+        for search in Search::IN_TURN {
+            let (group, mut client) = (self.new_group(), self.connect().await?);
+            self.missing_answers.take();
+            for op in example {
+                let (Call::Group(call), Some(Reply::Group(reply))) = (&op.call, op.reply()) else { break };
+                let mut request = GroupCall::clone(call);
+                request.visit_values(&mut |value| self.values.encode(value));
+                let answer = within(self.answer_wait, client.perform_call(group, &request));
+                let Some(mut value) = values_in(call, reply).into_iter().next() else {
+                    answer.await.ok();
+                    continue;
+                };
+                self.values.encode(&mut value);
+                if let Some(answer) = self.relay.damage(search, value.as_bytes(), answer).await {
+                    self.adapter.await_abandoned().await;
+                    let is_intact = answer.map(|reply| {
+                        let returned = values_in(call, &reply);
+                        returned.contains(&value) && returned.into_iter().all(|it| self.values.is_intact(it))
+                    });
+                    return Ok(search.check(is_intact, &self.missing_answers));
+                }
             }
         }
         Ok(None)
@@ -176,8 +188,14 @@ impl Example {
         };
         let mut replies_lost = 0;
         for (call, op) in calls(|call| !call.observes()) {
-            for reply in (0..MAX_REPLIES).map(Some) {
-                let play = self.play(Some(LostReply { call, reply, loss })).await?;
+            let is_buffered = matches!(&op.call, Call::Group(call) if call.is_buffered());
+            for reply in (0..).take_while(|reply| !is_buffered || *reply < REPLIES_OF_A_CONSUMER) {
+                ensure!(
+                    reply < MAX_REPLIES,
+                    "a {} has {MAX_REPLIES} replies or more, too many to lose each",
+                    op.call.name()
+                );
+                let play = self.play(Some(LostReply { call, reply: Some(reply), loss })).await?;
                 let Play { ops, was_lost: true, copies_sent } = play else { break };
                 replies_lost += 1;
                 let repetition = (copies_sent.get(call) > undisturbed.copies_sent.get(call))
@@ -353,6 +371,12 @@ impl Example {
     pub(super) async fn connect(&self) -> Result<Box<dyn Client>> {
         timeout(ANSWER_TIMEOUT, self.adapter.connect(self.node)).await.context("connecting")?
     }
+}
+
+fn values_in(call: &GroupCall, reply: &GroupReply) -> Vec<Value> {
+    let mut values = Vec::new();
+    visit_reply_values(call, reply, |_, value| values.push(value.clone()));
+    values
 }
 
 /// The value of a write whose repetition leaves the example legal, but in a run could undo a later write.

@@ -45,7 +45,7 @@ pub async fn refusal(adapter: &(dyn Adapter + 'static), watched: &mut WatchedKey
         let shards = timeout(ANSWER_TIMEOUT, adapter.shards()).await.ok()?.ok()?;
         named = shards.iter().map(|shard| shard.leader).collect::<Option<Vec<_>>>()?;
         for &leader in named.iter().filter(|_| !named.contains(&watched.node())) {
-            let mut client = timeout(ANSWER_TIMEOUT, adapter.connect(leader)).await.ok()?.ok()?;
+            let mut client = watched.connect(adapter, leader).await.ok()?;
             let answer = timeout(ANSWER_TIMEOUT, client.perform(watched.clearing())).await.ok()?;
             matches!(answer, Err(Failure::Certain(_))).then_some(())?;
         }

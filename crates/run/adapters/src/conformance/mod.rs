@@ -19,6 +19,7 @@ mod setup;
 mod values;
 mod warm_up;
 mod watched_key;
+mod writes_by_cas;
 
 pub use checks::{Check, Outcome};
 pub use local_store::LocalStore;

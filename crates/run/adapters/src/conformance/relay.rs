@@ -13,14 +13,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::conformance::damage::damage_a_value;
+use crate::conformance::damage::Search;
 
 /// By then a client has sent its request, and the relay has closed a connection.
 const SENDING_TIME: Duration = Duration::from_millis(100);
 /// The relay keeps about this many bytes of the requests that it has passed on.
 const MAX_KEPT_BYTES: usize = 1 << 20;
-/// A longer value may arrive in several reads.
-const MAX_SOUGHT_SIZE: usize = 1024;
 
 /// What becomes of a reply that is not passed on, and of every connection that is open. A client with several may have its
 /// acknowledgement on another than the one whose reply was held.
@@ -38,6 +36,7 @@ pub struct Held {
 }
 
 type Gate = Option<mpsc::Sender<Held>>;
+type SoughtValue = (Search, Vec<u8>);
 
 pub struct Relay {
     controls: Controls,
@@ -49,8 +48,8 @@ struct Controls {
     gate: watch::Sender<Gate>,
     holds_requests: watch::Sender<bool>,
     passed_on: Arc<Mutex<Vec<u8>>>,
-    /// The size of the value that is to be damaged, until one has been.
-    to_damage: Arc<Mutex<Option<usize>>>,
+    /// Until it has been damaged.
+    to_damage: Arc<Mutex<Option<SoughtValue>>>,
     last_loss: watch::Sender<Option<Loss>>,
 }
 
@@ -106,9 +105,14 @@ impl Relay {
         answer
     }
 
-    /// Damages the first value of this `size` in the replies to a `request`. Returns its answer if there was one.
-    pub async fn damage<T>(&self, size: usize, request: impl Future<Output = T>) -> Option<T> {
-        *self.controls.to_damage.lock() = Some(size.min(MAX_SOUGHT_SIZE));
+    /// Damages `value` in the first reply to a `request` that has it. Returns its answer if there was one.
+    pub async fn damage<T>(
+        &self,
+        search: Search,
+        value: &[u8],
+        request: impl Future<Output = T>,
+    ) -> Option<T> {
+        *self.controls.to_damage.lock() = Some((search, value.to_vec()));
         let answer = request.await;
         self.controls.to_damage.lock().take().is_none().then_some(answer)
     }
@@ -182,7 +186,7 @@ async fn replies(mut node: ReadHalf<'_>, mut client: WriteHalf<'_>, controls: &C
             interceptor.send(Held { release, last_loss: controls.last_loss.clone() }).await.ok();
             released.await.ok();
         }
-        controls.to_damage.lock().take_if(|size| damage_a_value(&mut bytes, *size));
+        controls.to_damage.lock().take_if(|(search, value)| search.damage(value, &mut bytes));
         client.write_all(&bytes).await?;
         bytes.clear();
     }

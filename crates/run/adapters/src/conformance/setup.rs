@@ -54,7 +54,7 @@ pub async fn check(
         };
         return Ok(example.checks(naming.is_some()).await?.into_iter().chain(naming).collect());
     }
-    let watched_key = WatchedKey::find(direct.clone(), &target).await?;
+    let watched_key = WatchedKey::find(direct.clone(), &target, &plan.workload).await?;
     let (relayed, relay) = through_relay(watched_key.node())?;
     let checks = Checker::new(plan, direct, watched_key, relay, relayed).checks(naming.is_some()).await;
     Ok(checks.into_iter().chain(naming).collect())

@@ -36,6 +36,11 @@ impl Values {
         }
     }
 
+    pub fn is_intact(self, mut value: Value) -> bool {
+        self.decode(&mut value);
+        matches!(value, Value::Int(_))
+    }
+
     /// Anything but an encoded value is left as text, which no operation has written.
     pub fn decode(self, value: &mut Value) {
         let text = if let Value::Text(text) = value { text.to_string() } else { value.to_string() };

@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use history::{Model, NodeId};
+use plan::Workload;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::warm_up::once_warm;
+use crate::conformance::writes_by_cas::WritesByCas;
 use crate::{Adapter, Client, Failure, Key, Request, Response, Target};
 
 /// The one key that exists under every plan.
@@ -24,22 +26,49 @@ const MAX_MESSAGES: usize = 16;
 
 pub struct WatchedKey {
     client: Box<dyn Client>,
+    connector: Connector,
     node: NodeId,
     model: Model,
     /// What a read of the key gave when it was last cleared.
     known: Vec<Bytes>,
     /// What the key held before anything was written.
     pub at_first: Vec<Bytes>,
+    /// Whether the queue's deliveries await an acknowledgement.
+    pub has_receipts: bool,
+}
+
+/// Makes the clients of the checks.
+#[derive(Clone)]
+struct Connector {
+    direct: Arc<dyn Adapter>,
+    writes_by_cas: bool,
+}
+
+impl Connector {
+    /// The `watched` node is one that serves reads.
+    async fn connect(&self, adapter: &dyn Adapter, node: NodeId, watched: NodeId) -> Result<Box<dyn Client>> {
+        let connect = async {
+            let client = adapter.connect(node).await?;
+            if !self.writes_by_cas {
+                return Ok(client);
+            }
+            Ok(Box::new(WritesByCas { client, reader: self.direct.connect(watched).await? })
+                as Box<dyn Client>)
+        };
+        timeout(ANSWER_TIMEOUT, connect).await.context("timed out").flatten().context("connecting")
+    }
 }
 
 impl WatchedKey {
     /// Connects to the first node that takes a write. Leaders are tried first.
-    pub async fn find(adapter: Arc<dyn Adapter>, target: &Target) -> Result<WatchedKey> {
+    pub async fn find(adapter: Arc<dyn Adapter>, target: &Target, workload: &Workload) -> Result<WatchedKey> {
+        let writes_by_cas = workload.model == Model::Register && workload.mix().write == 0;
+        let connector = Connector { direct: adapter.clone(), writes_by_cas };
         let leaders =
             timeout(ANSWER_TIMEOUT, adapter.leaders()).await.ok().and_then(Result::ok).unwrap_or_default();
         let mut refusal = anyhow!("the store has no nodes");
         for node in leaders.into_iter().chain(target.node_ids()) {
-            match WatchedKey::at(adapter.as_ref(), node, target).await {
+            match WatchedKey::at(&connector, node, target).await {
                 Ok(watched_key) => return Ok(watched_key),
                 Err(error) => refusal = error.context(node.to_string()),
             }
@@ -47,12 +76,14 @@ impl WatchedKey {
         Err(refusal.context("no node served a read and a write"))
     }
 
-    async fn at(adapter: &dyn Adapter, node: NodeId, target: &Target) -> Result<WatchedKey> {
+    async fn at(connector: &Connector, node: NodeId, target: &Target) -> Result<WatchedKey> {
         let (model, connect) =
-            (target.model, async || timeout(ANSWER_TIMEOUT, adapter.connect(node)).await?);
+            (target.model, async || connector.connect(connector.direct.as_ref(), node, node).await);
         let mut watched_key = once_warm(target.timeout, async || {
-            let client = connect().await.context("connecting")?;
-            let mut watched_key = WatchedKey { client, node, model, known: Vec::new(), at_first: Vec::new() };
+            let (client, connector) = (connect().await?, connector.clone());
+            let (known, at_first) = (Vec::new(), Vec::new());
+            let mut watched_key =
+                WatchedKey { client, connector, node, model, known, at_first, has_receipts: false };
             watched_key.at_first = watched_key.take().await?;
             Ok(watched_key)
         })
@@ -60,7 +91,7 @@ impl WatchedKey {
         once_warm(target.timeout, async || {
             let written = watched_key.ask(watched_key.clearing()).await;
             if written.is_err() {
-                watched_key.client = connect().await.context("connecting")?;
+                watched_key.client = connect().await?;
             }
             written
         })
@@ -75,10 +106,15 @@ impl WatchedKey {
     }
 
     /// Replaces the client. The new one becomes a consumer only at its first dequeue.
-    pub async fn reconnect(&mut self, adapter: &dyn Adapter) -> Result<()> {
-        adapter.close_consumers().await;
-        self.client = timeout(ANSWER_TIMEOUT, adapter.connect(self.node)).await.context("connecting")??;
+    pub async fn reconnect(&mut self) -> Result<()> {
+        self.connector.direct.close_consumers().await;
+        self.client = self.connect(self.connector.direct.as_ref(), self.node).await?;
         Ok(())
+    }
+
+    /// A client that can carry out [`putting`](Self::putting), whatever the plan's mix.
+    pub async fn connect(&self, adapter: &dyn Adapter, node: NodeId) -> Result<Box<dyn Client>> {
+        self.connector.connect(adapter, node, self.node).await
     }
 
     pub fn node(&self) -> NodeId {
@@ -171,6 +207,7 @@ impl WatchedKey {
                 Response::Value(None) => return Ok(messages),
                 Response::Value(Some(message)) => messages.push(message),
                 Response::Delivered(message) => {
+                    self.has_receipts = true;
                     timeout(ANSWER_TIMEOUT, self.client.acknowledge())
                         .await
                         .context("an ack got no answer")??;
