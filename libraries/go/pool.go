@@ -94,9 +94,14 @@ func (p *pool) countRequest(node string) (done func()) {
 	}
 }
 
-func (p *pool) take(ctx context.Context, node string, use purpose) (l loan, err error) {
+// halfwayOf is the middle of the time that a request has left.
+func halfwayOf(ctx context.Context) time.Time {
 	deadline, _ := ctx.Deadline()
-	l = loan{node: node, use: use, halfway: deadline.Add(-time.Until(deadline) / 2)}
+	return deadline.Add(-time.Until(deadline) / 2)
+}
+
+func (p *pool) take(ctx context.Context, node string, use purpose) (l loan, err error) {
+	l = loan{node: node, use: use, halfway: halfwayOf(ctx)}
 	p.lock.Lock()
 	if l.pooled, l.wasIdle = p.idleAt(node).take(use); !l.wasIdle {
 		discard(p.idleAt(node).makeRoom()...)

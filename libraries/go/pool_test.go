@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"context"
+	"errors"
 	"io"
 	"testing"
 )
@@ -26,13 +27,29 @@ func TestAPoolOfDeadClientsCostsTwoRequestsAndTimeoutsCloseNoOtherClient(t *test
 	}
 }
 
-func (*dead) Call(context.Context, Call) (any, error) { return nil, Failed(io.EOF) }
+// refusing is a client whose calls all fail for certain, with one cause.
+type refusing struct {
+	dead
+	cause error
+}
 
-func TestOnlyASessionWithStateKeepsItsClientAfterAFailure(t *testing.T) {
-	p := newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &dead{}, nil }})
-	for f, want := range map[string]string{"transaction-txn": "[false]", "log-commit": "[true]"} {
-		s := &session{}
-		p.answer(request{F: f, TimeoutMs: 60_000, session: s})
-		expect(t, want, s.client != nil)
+func (f *refusing) Call(context.Context, Call) (any, error) { return nil, Failed(f.cause) }
+
+func TestOnlyASessionWithStateKeepsItsClientAndOnlyAfterAPromptRefusal(t *testing.T) {
+	refusal := errors.New("no")
+	for _, each := range []struct {
+		request request
+		cause   error
+		want    string
+	}{
+		{request{F: "transaction-txn", TimeoutMs: 60_000}, refusal, "[false,false]"},
+		{request{F: "log-commit", TimeoutMs: 60_000}, refusal, "[true,false]"},
+		{request{F: "log-commit", TimeoutMs: 60_000}, io.EOF, "[false,true]"},
+		{request{F: "log-commit", TimeoutMs: 0}, refusal, "[false,true]"},
+	} {
+		client, s := &refusing{cause: each.cause}, &session{}
+		each.request.session = s
+		newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return client, nil }}).answer(each.request)
+		expect(t, each.want, s.client != nil, s.isClosed)
 	}
 }

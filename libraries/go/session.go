@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 )
 
 // session holds the one client that serves a sequence of a group model's calls.
@@ -38,6 +39,7 @@ func (s *session) call(ctx context.Context, p *pool, r request) (found fields, e
 	if s.isClosed {
 		return nil, Failed(errors.New("the session has been closed"))
 	}
+	halfway := halfwayOf(ctx)
 	if s.client == nil {
 		if s.client, err = p.connect(ctx, r.Node); err != nil {
 			return nil, err
@@ -49,10 +51,11 @@ func (s *session) call(ctx context.Context, p *pool, r request) (found fields, e
 	}
 	reply, err := caller.Call(ctx, Call{r.F, r.Key, r.Args, r.Settings})
 	if err != nil {
-		// The client may have left a transaction open, which its next call would commit.
-		if !hasState(r.F) {
+		// The client may owe a reply, or have left a transaction open, which its next call would commit.
+		if !hasState(r.F) || !time.Now().Before(halfway) || !isRefusal(err) {
 			go s.client.Close()
-			s.client = nil
+			// A new client would lack the state on which the session's later calls rely.
+			s.client, s.isClosed = nil, hasState(r.F)
 		}
 		return nil, err
 	}
@@ -60,7 +63,7 @@ func (s *session) call(ctx context.Context, p *pool, r request) (found fields, e
 	return found, detach(found)
 }
 
-// hasState reports whether the sessions of a call's model have state, such as a consumer, that must outlive an error.
+// hasState reports whether the sessions of a call's model have state, such as a consumer, that must outlive a refusal.
 func hasState(f string) bool {
 	for _, model := range []string{"lock-", "log-", "watch-", "weak-reads-"} {
 		if strings.HasPrefix(f, model) {

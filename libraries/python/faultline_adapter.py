@@ -463,14 +463,17 @@ class Adapter:
         async with self.runtime.holding(session.lock):
             if session.is_closed:
                 raise Failed("the session has been closed")
+            began = time.monotonic()
             session.client = session.client or await self.connect(node, timeout)
             try:
                 return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings)))
-            except BaseException:
-                # The client may have left a transaction open, which its next call would commit.
-                if not method.startswith(STATEFUL_MODELS):
+            except BaseException as error:
+                # The client may owe a reply, or have left a transaction open, which its next call would commit.
+                has_state = method.startswith(STATEFUL_MODELS)
+                if not (has_state and time.monotonic() - began < timeout / 2 and is_refusal(error)):
                     self.discard(session.client)
-                    session.client = None
+                    # A new client would lack the state on which the session's later calls rely.
+                    session.client, session.is_closed = None, has_state
                 raise
 
     async def disconnect(self, session, timeout):

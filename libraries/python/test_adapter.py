@@ -362,6 +362,13 @@ class Test(unittest.TestCase):
         self.assertEqual(self.ask("disconnect", session=1)["outcome"], "ok")
         self.assertEqual(list(self.adapter.sessions), [2])
 
+    def test_a_session_ends_with_a_client_that_may_owe_a_reply(self):
+        for session, (cause, timeout_ms) in enumerate(((TimeoutError(), 60_000), (None, 0))):
+            self.adapter.client_class.lock_read = lambda *_, cause=cause: throw(Failed("lost"), cause)
+            fields = {"node": "a:1", "key": "k", "session": session, "args": {"token": 7}, "settings": {}}
+            self.assertEqual(self.ask("lock-read", timeout_ms=timeout_ms, **fields)["error"], "lost")
+            self.assertEqual(self.ask("lock-renew", **fields)["error"], "the session has been closed")
+
     def test_only_a_call_that_does_not_succeed_lists_what_it_received(self):
         def read(client, key, args, settings):
             received(b"v\xff", key=3)
@@ -370,7 +377,7 @@ class Test(unittest.TestCase):
         self.adapter.client_class.lock_read = read
         values = [{"key": 3, "value": "v\xff"}]
         for outcome, expected in (("failed", values), ("unknown", values), ("ok", None)):
-            answer = self.ask("lock-read", node="a:1", key=outcome, session=1, args={}, settings={})
+            answer = self.ask("lock-read", node="a:1", key=outcome, session=outcome, args={}, settings={})
             self.assertEqual((answer["outcome"], answer.get("received")), (outcome, expected))
 
     def test_an_answer_is_copied_before_its_client_can_take_another_request(self):

@@ -24,8 +24,15 @@ import java.util.zip.ZipException;
  */
 final class Errors {
     /** A channel reports the system's errors with no class of their own, and so does HttpClient a connection's end. */
-    private static final Set<String> LOST_CONNECTION =
-            Set.of("Broken pipe", "Connection reset by peer", "Connection timed out", "No route to host", "EOF reached while reading");
+    private static final Set<String> LOST_CONNECTION = Set.of(
+            "Broken pipe",
+            "Connection reset",
+            "Connection reset by peer",
+            "Connection timed out",
+            "No route to host",
+            "Network is unreachable",
+            "Software caused connection abort",
+            "EOF reached while reading");
 
     /** By name, since a runtime need not have their module. */
     private static final Set<String> HTTP_TIMEOUTS =

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The one client that serves a sequence of a group model's calls. */
 final class Session {
-    /** The sessions of these models have state, such as a consumer, that must outlive an error. */
+    /** The sessions of these models have state, such as a consumer, that must outlive a refusal. */
     private static final List<String> STATEFUL_MODELS = List.of("lock-", "log-", "watch-", "weak-reads-");
 
     private final Pool pool;
@@ -20,15 +20,19 @@ final class Session {
         if (isClosed) {
             throw new Failed("the session has been closed");
         }
+        long halfway = System.nanoTime() + request.timeout().toNanos() / 2;
         if (client == null) {
             client = pool.connect(request.node(), request.timeout());
         }
         try {
             return Json.encode(client.call(call));
         } catch (Throwable error) {
-            // The client may have left a transaction open, which its next call would commit.
-            if (STATEFUL_MODELS.stream().noneMatch(call.f()::startsWith)) {
+            // The client may owe a reply, or have left a transaction open, which its next call would commit.
+            boolean hasState = STATEFUL_MODELS.stream().anyMatch(call.f()::startsWith);
+            if (!hasState || System.nanoTime() - halfway >= 0 || !Errors.isRefusal(error)) {
                 discardClient();
+                // A new client would lack the state on which the session's later calls rely.
+                isClosed = hasState;
             }
             throw error;
         }

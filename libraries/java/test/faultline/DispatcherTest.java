@@ -108,6 +108,17 @@ final class DispatcherTest {
         expect("[[call, call, closed], [call, closed], [call, closed]]", fakes.events());
     }
 
+    public static void aSessionEndsWithAClientThatMayOweAReply() {
+        for (boolean isSlow : List.of(false, true)) {
+            Fakes fakes = new Fakes();
+            fakes.error = isSlow ? new Failed("lost") : new Failed("lost", new java.net.SocketTimeoutException());
+            Rig rig = new Rig(fakes);
+            rig.ask("lock-read", "session", 1, "timeout_ms", isSlow ? 0 : 60_000);
+            expect("the session has been closed", rig.ask("lock-read", "session", 1).get("error"));
+            expect("[[call, closed]]", fakes.events());
+        }
+    }
+
     public static void aCallHasItsArgumentsAndSettingsAndItsReplyMustBeJson() {
         Rig rig = new Rig((host, port, timeout) -> new Fake() {
             @Override

@@ -29,6 +29,10 @@ final class ErrorsTest {
         return new Rig((host, port, timeout) -> new Rig.Fake(error)).outcome("read");
     }
 
+    public static void anAsynchronousChannelsResetIsUnknown() {
+        expect("unknown", outcomeOf(new ExecutionException(new IOException("Connection reset"))));
+    }
+
     public static void aLostConnectionOrATimeoutIsUnknown() {
         for (Exception error : List.of(new Unknown("no leader"), new SocketException(), new SocketTimeoutException(),
                 new TimeoutException(), new HttpTimeoutException(""), new UncheckedIOException(new IOException("Broken pipe")))) {
