@@ -23,6 +23,7 @@ impl Driver {
         let workload = idle.as_mut().context("the stream is closed")?;
         self.worker_context.catch_up_on_old_keys().await?;
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
+        self.worker_context.conclude_adapter_delay();
         self.flush().await?;
         Ok(silent)
     }

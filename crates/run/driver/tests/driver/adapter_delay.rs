@@ -17,9 +17,13 @@ const DELAY: Duration = Duration::from_millis(100);
 
 /// A stopped load of four workers, each of whose requests takes [`DELAY`].
 async fn after_a_load(workload: &str, is_the_adapters: bool) -> Rig {
+    after_a_load_with_limit("4s", workload, is_the_adapters).await
+}
+
+async fn after_a_load_with_limit(heal: &str, workload: &str, is_the_adapters: bool) -> Rig {
     let text = format!(
         "seed = 1
-        store = {{ nodes = 3, port = 1, command = ['none'], adapter = {{ kind = 'program', command = ['none'] }}, ready.heal = '4s' }}
+        store = {{ nodes = 3, port = 1, command = ['none'], adapter = {{ kind = 'program', command = ['none'] }}, ready.heal = '{heal}' }}
         tester = {{ drivers = 1 }}
         workload = {{ workers = 4, timeout = '5s', {workload} }}"
     );
@@ -52,6 +56,22 @@ fn only_an_adapter_that_waits_and_has_cost_the_load_is_reported() {
             assert_eq!(reported.is_some(), is_reported, "{workload}, {is_the_adapters}");
             assert!(reported.is_none_or(|delay| (DELAY * 9 / 10..=DELAY * 11 / 10).contains(&delay)));
         });
+    }
+}
+
+#[test]
+fn neither_a_short_limit_nor_few_final_reads_hide_an_adapter_that_waits() {
+    for (heal, workload) in [("700ms", "rate = 100"), ("4s", "rate = 100, keys = 1, vary = false")] {
+        for is_the_adapters in [true, false] {
+            in_own_runtime(async {
+                let rig = after_a_load_with_limit(heal, workload, is_the_adapters).await;
+                rig.ask(read_finally(0..1)).await;
+                let is_report =
+                    |event: &RunEvent| matches!(event, RunEvent::Health(HealthEvent::AdapterWaits { .. }));
+                let is_reported = rig.events().await.iter().any(|logged| is_report(&logged.event));
+                assert_eq!(is_reported, is_the_adapters, "{heal}, {workload}");
+            });
+        }
     }
 }
 
