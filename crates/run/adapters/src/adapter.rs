@@ -165,6 +165,9 @@ pub trait Client: Send {
         perform_on_a_register(self, group, call).await
     }
 
+    /// How long the caller will wait for each later request. Only a client that keeps a timeout of its own needs that.
+    fn set_timeout(&mut self, _timeout: Duration) {}
+
     /// The revisions that came with the last [`Response`]. `docs/models/revisions.md` says what they promise.
     fn revisions(&self) -> Revisions {
         Revisions::NONE

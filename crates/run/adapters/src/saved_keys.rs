@@ -108,6 +108,10 @@ impl Client for Shifted<Box<dyn Client>> {
         self.inner.perform_call(self.shift(group), call).await
     }
 
+    fn set_timeout(&mut self, timeout: std::time::Duration) {
+        self.inner.set_timeout(timeout);
+    }
+
     fn revisions(&self) -> Revisions {
         self.inner.revisions()
     }

@@ -404,3 +404,26 @@ async fn an_action_is_told_its_own_timeout() {
         r#"read a; case $a in *'"timeout_ms":60000'*) echo '{"id":0,"outcome":"ok"}';; *) exit;; esac; cat"#;
     program(script).perform_action("vacuum", NodeId(0)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_request_has_its_callers_timeout() {
+    let echo = r#"read -r line; printf '{"id":0,"outcome":"failed","error":"%s"}\n' "${line##*:}"; cat"#;
+    let program = program(echo);
+    let mut client = client(&program).await;
+    client.set_timeout(Duration::from_secs(7));
+    assert_eq!(client.perform(READ).await, Err(Failure::certain("7000}")));
+}
+
+#[tokio::test]
+async fn a_session_whose_failure_may_be_a_timeout_is_not_used_again() {
+    let always_fails =
+        r#"while read -r line; do id=${line#*:}; echo "{\"id\":${id%%,*},\"outcome\":\"failed\"}"; done"#;
+    let program = program_for(log::Settings::default().into(), always_fails);
+    for (timeout, is_kept) in [(Duration::from_secs(3600), true), (Duration::ZERO, false)] {
+        let mut client = client(&program).await;
+        client.set_timeout(timeout);
+        let answer = client.perform_call(Key(0), &GroupCall::Log(log::Call::Consume { group: 0 })).await;
+        assert!(matches!(answer, Err(Failure::Certain(_))));
+        assert_eq!((client.keep_open(), client.is_open()), (false, is_kept));
+    }
+}

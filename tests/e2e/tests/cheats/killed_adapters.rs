@@ -40,17 +40,21 @@ fn as_root_a_damaged_value_is_found_although_the_host_ends_the_adapters() {
 
 /// The program is a shell, which exits with 137 when its child is killed.
 fn with_the_adapters_child_killed(kill: impl Fn(&Process)) -> Outcome {
+    with_a_shell_as_the_adapter("python3 /files/adapter.py escapes; exit $?", |shell| {
+        shell.children().iter().for_each(&kill)
+    })
+}
+
+fn with_a_shell_as_the_adapter(script: &str, disturb: impl Fn(&Process)) -> Outcome {
     let plan = "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '4s' }";
     let setup = one_node("honest", Some("escapes"), plan);
-    let (direct, by_shell) = (
-        "['python3', '/files/adapter.py', 'escapes']",
-        "['sh', '-c', 'python3 /files/adapter.py escapes; exit $?']",
-    );
+    let (direct, by_shell) =
+        ("['python3', '/files/adapter.py', 'escapes']", format!("['sh', '-c', '{script}']"));
     let plan = fs::read_to_string(setup.path("plan.toml")).unwrap();
     assert!(plan.contains(direct));
-    fs::write(setup.path("plan.toml"), plan.replace(direct, by_shell)).unwrap();
+    fs::write(setup.path("plan.toml"), plan.replace(direct, &by_shell)).unwrap();
     let run = setup.under_load();
-    adapters(&run).iter().flat_map(Process::children).for_each(|child| kill(&child));
+    adapters(&run).iter().for_each(disturb);
     run.finish()
 }
 
@@ -69,4 +73,13 @@ fn as_root_a_kill_of_an_adapters_child_is_an_incident_only_if_it_came_from_the_h
         child.await_end();
     });
     assert!(!has_incident(&from_inside));
+}
+
+/// The shell exits as a JVM does.
+#[test]
+fn as_root_the_hosts_sigterm_to_an_adapter_is_an_incident() {
+    let script = r#"trap "exit 143" TERM; exec 3<&0; python3 /files/adapter.py escapes <&3 & wait"#;
+    let outcome = with_a_shell_as_the_adapter(script, |shell| shell.signal(Signal::SIGTERM));
+    outcome.assert_pass();
+    assert!(outcome.result.incidents.iter().any(|it| it.kind == IncidentKind::AdapterKilled));
 }

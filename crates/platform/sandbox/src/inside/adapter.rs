@@ -63,7 +63,7 @@ pub fn run() -> Result<ExitCode> {
     };
     let child = launch::fork(start, |why| eprintln!("faultline node: {why}"))?;
     let signals = env::var_os(WATCH_CHILDREN)
-        .and_then(|_| HostSignals::of_namespace("/proc/self/ns/pid_for_children", None).ok());
+        .and_then(|_| HostSignals::of_namespace("/proc/self/ns/pid_for_children").ok());
     let has_lost_a_child = || signals.as_ref().is_some_and(|signals| signals.has(Signal::SIGKILL));
     drop(gatekeeper);
 
@@ -85,8 +85,16 @@ pub fn run() -> Result<ExitCode> {
     let was_disturbed = !is_over_limit && has_lost_a_child();
     kill(child, Signal::SIGKILL)?;
     let status = waitpid(child, None)?;
-    // An exit code could be the program's own, so a SIGKILL from outside is passed on as a signal.
-    if was_disturbed || has_ended && matches!(status, WaitStatus::Signaled(_, Signal::SIGKILL, _)) {
+    let was_ended_from_outside = match status {
+        WaitStatus::Signaled(_, Signal::SIGKILL, _) => true,
+        // A JVM or a shell exits so at a SIGTERM. Any other exit may be a later crash.
+        WaitStatus::Exited(_, code) if code == 128 + Signal::SIGTERM as i32 => {
+            signals.as_ref().is_some_and(|signals| signals.has(Signal::SIGTERM))
+        }
+        _ => false,
+    };
+    // An exit code could be the program's own, so an end from outside is passed on as a SIGKILL.
+    if was_disturbed || has_ended && was_ended_from_outside {
         raise(Signal::SIGKILL)?;
     }
     Ok(ExitCode::from(match status {

@@ -39,11 +39,15 @@ pub struct HostSignals {
 impl HostSignals {
     /// Covers all that init starts later. Fails without root. `cgroup` is the id of the store's, if it has one.
     pub fn new(cgroup: Option<u64>) -> Result<HostSignals> {
-        HostSignals::of_namespace("/proc/self/ns/pid", cgroup)
+        HostSignals::attach("/proc/self/ns/pid", cgroup, false)
     }
 
-    /// Covers all that is started later in the PID namespace at this `path`.
-    pub fn of_namespace(path: &str, cgroup: Option<u64>) -> Result<HostSignals> {
+    /// Covers all that is started later in the PID namespace at this `path`, and its first process once that has forked.
+    pub fn of_namespace(path: &str) -> Result<HostSignals> {
+        HostSignals::attach(path, None, true)
+    }
+
+    fn attach(path: &str, cgroup: Option<u64>, covers_first: bool) -> Result<HostSignals> {
         let (tasks, counts, from_kernel) =
             (Map::set(MAX_TASKS)?, Map::counters(SIGNALS + 1)?, Map::counters(SIGNALS)?);
         let namespace = fs::metadata(path)?;
@@ -53,14 +57,17 @@ impl HostSignals {
 
         // The arguments are the parent and the child. The store may make a PID namespace of its own.
         // A removal can fail if it interrupts another use of the set, and the task's address is then reused elsewhere.
-        let on_fork = [
+        let parent = if covers_first { vec![Argument(0), Call(Helper::Insert(&tasks))] } else { Vec::new() };
+        let if_parent_is_inside = [
             Argument(1),
             Call(Helper::Remove(&tasks)),
             Argument(0),
             Call(Helper::Find(&tasks)),
-            SkipUnless(0, 2),
+            SkipUnless(0, 2 + parent.len()),
             is_in_namespace,
             EndUnless(0),
+        ];
+        let child = [
             Argument(1),
             Call(Helper::Insert(&tasks)),
             EndIf(0),
@@ -69,6 +76,7 @@ impl HostSignals {
             EndIf(0),
             Increment,
         ];
+        let on_fork = [&if_parent_is_inside[..], &parent, &child].concat();
         let on_free = [Argument(0), Call(Helper::Remove(&tasks))];
         // The arguments are the signal, its `siginfo`, its target, its scope and the result. The current task is the
         // sender, even if it is a dying parent.

@@ -113,9 +113,13 @@ impl Program {
 
     /// A program that speaks only version 1 refuses `hello`, or ends at it.
     async fn require_model(&self, name: &str) -> anyhow::Result<()> {
-        let why = match self.process().await?.greet().await {
+        let process = self.process().await?;
+        let why = match process.greet().await {
             Ok(models) if models.iter().any(|model| model == name) => return Ok(()),
             Ok(models) => format!("its answer to `hello` lists the models {models:?}"),
+            Err(failure) if process.was_ended_by_host() => {
+                return Err(AdapterFailure::own(failure.to_string()).into());
+            }
             Err(failure) => {
                 format!("it did not accept `hello`, of protocol version {} ({failure})", protocol::VERSION)
             }
@@ -167,6 +171,7 @@ impl Adapter for Program {
             node_id: node,
             node: self.target.address(node),
             model: self.target.model,
+            timeout: self.target.timeout,
             settings: None,
             receipt: None,
             late_response: None,
@@ -174,6 +179,7 @@ impl Adapter for Program {
             last_success: Instant::now(),
             has_consumer: false,
             may_be_dead: false,
+            may_owe_a_reply: false,
             revisions: Revisions::NONE,
         }))
     }
@@ -260,6 +266,7 @@ struct Channel {
     node_id: NodeId,
     node: SocketAddr,
     model: Model,
+    timeout: Duration,
     settings: Option<serde_json::Value>,
     receipt: Option<(Key, String)>,
     revisions: Revisions,
@@ -271,6 +278,8 @@ struct Channel {
     has_consumer: bool,
     /// See [`MAX_TIME_WITHOUT_SUCCESS`].
     may_be_dead: bool,
+    /// A call has failed so slowly that it may have timed out. The session's next call could get its reply.
+    may_owe_a_reply: bool,
 }
 
 impl Drop for Channel {
@@ -287,7 +296,7 @@ impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
         let question = Question::about(request, self.node)?;
         let operation = Operation::new(self.node_id, Asked::request(request), &mut self.late_response);
-        let answer = self.process.perform(question, operation).await;
+        let answer = self.process.perform(question, operation, self.timeout).await;
         self.late_response = None;
         let mut answer = answer?;
         self.instances.lock().keep_only(&self.process);
@@ -306,12 +315,14 @@ impl Client for Channel {
             .get_or_insert_with(|| self.model.group().map(|model| model.for_adapters()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
         let operation = Operation::new(self.node_id, Asked::Call(call.clone()), &mut self.late_response);
-        let answer = self.process.perform(question, operation).await;
+        let began = Instant::now();
+        let answer = self.process.perform(question, operation, self.timeout).await;
         self.late_response = None;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
         if answer.is_ok() {
             self.last_success = Instant::now();
         }
+        self.may_owe_a_reply |= answer.is_err() && began.elapsed() >= self.timeout / 2;
         self.may_be_dead =
             answer.is_err() && !self.has_consumer && self.last_success.elapsed() >= MAX_TIME_WITHOUT_SUCCESS;
         let answer = answer?;
@@ -321,6 +332,10 @@ impl Client for Channel {
         answer.reply(call)
     }
 
+    fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
     fn late_response(&mut self) -> Option<crate::LateResponse> {
         self.late_response.take()
     }
@@ -328,7 +343,9 @@ impl Client for Channel {
     async fn acknowledge(&mut self) -> anyhow::Result<()> {
         let (key, receipt) = self.receipt.take().context("nothing was delivered")?;
         let question = Question::Ack { node: self.node, key, receipt: &receipt };
-        self.process.perform(question, Operation::new(self.node_id, Asked::Ack, &mut None)).await?;
+        self.process
+            .perform(question, Operation::new(self.node_id, Asked::Ack, &mut None), self.timeout)
+            .await?;
         Ok(())
     }
 
@@ -337,10 +354,47 @@ impl Client for Channel {
     }
 
     fn is_open(&mut self) -> bool {
-        !self.may_be_dead && self.process.is_alive() && self.instances.lock().has(&self.process)
+        !self.may_be_dead
+            && !self.may_owe_a_reply
+            && self.process.is_alive()
+            && self.instances.lock().has(&self.process)
     }
 
     fn keep_open(&mut self) -> bool {
-        std::mem::take(&mut self.may_be_dead)
+        std::mem::take(&mut self.may_be_dead) && !self.may_owe_a_reply
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::ExitStatus;
+
+    use tokio::io::{empty, sink};
+
+    use super::*;
+    use crate::Members;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_program_that_the_host_ends_at_hello_is_not_said_to_lack_its_model() {
+        for by_host in [true, false] {
+            let second = Duration::from_secs(1);
+            let target = Target {
+                nodes: vec![([127, 0, 0, 1], 7).into()],
+                members: Members::new([NodeId(0)]),
+                model: history::lock::Settings::default().into(),
+                keys: 1,
+                revisions: false,
+                timeout: second,
+                action_timeout: second,
+                connections_per_node: 1,
+                redelivery: second,
+            };
+            let program = Program::noting_pauses(target, move |_| {
+                let killed = Child::new(sink(), [empty(), empty()], async { Ok(ExitStatus::from_raw(9)) });
+                Ok(Child { was_ended_by_host: Arc::new(by_host.into()), ..killed })
+            });
+            assert_eq!(program.prepare().await.unwrap_err().is::<Unsupported>(), !by_host);
+        }
     }
 }

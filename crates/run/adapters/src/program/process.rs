@@ -72,6 +72,7 @@ pub struct Process {
     timeout: Duration,
     is_busy: Arc<AtomicBool>,
     was_stopped: Arc<AtomicBool>,
+    was_ended_by_host: Arc<AtomicBool>,
     greeting: Arc<tokio::sync::OnceCell<Result<Vec<String>, Failure>>>,
 }
 
@@ -88,6 +89,7 @@ impl Process {
         let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
         let pending = Arc::<Mutex<Pending>>::default();
         let (is_busy, was_stopped) = (child.is_busy.clone(), child.was_stopped.clone());
+        let was_ended_by_host = child.was_ended_by_host.clone();
         tokio::spawn(supervise(child, unsent, pending.clone(), timeout, shared));
         Process {
             calls,
@@ -96,6 +98,7 @@ impl Process {
             timeout,
             is_busy,
             was_stopped,
+            was_ended_by_host,
             greeting: Arc::default(),
         }
     }
@@ -119,6 +122,10 @@ impl Process {
 
     pub fn is_alive(&self) -> bool {
         !self.calls.is_closed()
+    }
+
+    pub fn was_ended_by_host(&self) -> bool {
+        self.was_ended_by_host.load(Ordering::Relaxed)
     }
 
     pub fn mark_as_spare(&self) {
@@ -161,8 +168,13 @@ impl Process {
     }
 
     /// As `ask`, for one of the run's operations.
-    pub async fn perform(&self, question: Question<'_>, operation: Operation) -> Result<Answer, Failure> {
-        self.send(question, Some(operation), self.timeout).await
+    pub async fn perform(
+        &self,
+        question: Question<'_>,
+        operation: Operation,
+        timeout: Duration,
+    ) -> Result<Answer, Failure> {
+        self.send(question, Some(operation), timeout).await
     }
 
     /// Asks the program to close its consumers. It may then exit.
@@ -195,6 +207,8 @@ struct Pending {
     last_answer: Option<Instant>,
     /// When an operation last succeeded within its timeout.
     last_timely_success: Option<Instant>,
+    /// The longest of any operation so far. The final reads may have a longer one than the load.
+    longest_timeout: Duration,
     is_closing: bool,
     is_spare: bool,
 }
@@ -207,6 +221,13 @@ struct Sent {
 }
 
 impl Pending {
+    fn insert(&mut self, id: u64, sent: Sent) {
+        if sent.operation.is_some() {
+            self.longest_timeout = self.longest_timeout.max(sent.timeout);
+        }
+        self.requests.insert(id, sent);
+    }
+
     fn discount(&mut self, frozen_for: Duration) {
         for time in self.requests.values_mut().map(|sent| &mut sent.at).chain(&mut self.last_answer) {
             *time = Instant::now().min(*time + frozen_for);
@@ -215,7 +236,7 @@ impl Pending {
 
     /// For how long the program has had a request that was due within `limit`, and has answered none.
     fn silence(&self, limit: Duration) -> Duration {
-        let oldest = self.requests.values().find(|sent| sent.timeout <= limit);
+        let oldest = self.requests.values().find(|sent| sent.timeout <= limit.max(self.longest_timeout));
         oldest
             .map_or(Duration::ZERO, |sent| sent.at.elapsed())
             .min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
@@ -270,7 +291,7 @@ async fn supervise(
     let (error, lost_reply) = tokio::select! {
         biased;
         () = feed(stdin, &mut unsent, &pending) => return,
-        heard = listen(stdout, &pending, limit, &shared) => {
+        heard = listen(stdout, &pending, &shared) => {
             let lost_reply = pending.lock().may_have_lost_a_reply();
             match heard {
                 Ok(()) => match exit_of(&mut exit, lost_reply).await {
@@ -310,7 +331,7 @@ async fn supervise(
 async fn feed(stdin: Input, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
     let mut stdin = BufWriter::new(stdin);
     while let Some(Call { id, line, operation, timeout, reply }) = unsent.recv().await {
-        pending.lock().requests.insert(id, Sent { at: Instant::now(), operation, timeout, reply });
+        pending.lock().insert(id, Sent { at: Instant::now(), operation, timeout, reply });
         if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
             // The program has died or will never answer. The tasks that watch it report which.
             return std::future::pending().await;
@@ -319,23 +340,18 @@ async fn feed(stdin: Input, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<P
 }
 
 /// Returns when the program closes its output, and fails if it says anything but an answer.
-async fn listen(
-    stdout: Output,
-    pending: &Mutex<Pending>,
-    limit: Duration,
-    shared: &Arc<Shared>,
-) -> anyhow::Result<()> {
+async fn listen(stdout: Output, pending: &Mutex<Pending>, shared: &Arc<Shared>) -> anyhow::Result<()> {
     let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
     let mut lines = FramedRead::new(stdout, by_line);
     while let Some(line) = lines.next().await {
         let answer = Answer::parse(&line.context("printed a line that can't be read")?)?;
         let pending = &mut *pending.lock();
         let asked = pending.requests.remove(&answer.id);
-        let Sent { reply, operation, at, .. } =
+        let Sent { reply, operation, at, timeout } =
             asked.context("answered a request twice, or one that was never made")?;
         pending.last_answer = Some(Instant::now());
         if operation.is_some() && answer.is_ok() {
-            pending.note_success(at, limit, shared);
+            pending.note_success(at, timeout, shared);
         }
         // A late answer is reported here, under the lock, so `await_operations` can't return before that.
         drop(reply.send(Ok(Delivery::new(answer, operation, shared.clone()))));
@@ -357,7 +373,8 @@ async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> an
         if let Some(sent) = pending.requests.values().find(|sent| sent.at.elapsed() >= sent.timeout + GRACE) {
             bail!("hung: it left a request unanswered for {:?}", sent.timeout + GRACE);
         }
-        let (lasted, tolerated) = (pending.silence(limit), 2 * limit + WATCH_INTERVAL);
+        let (lasted, tolerated) =
+            (pending.silence(limit), 2 * limit.max(pending.longest_timeout) + WATCH_INTERVAL);
         // A spare gets no operation until it has answered, so the time that it takes to start hides nothing.
         let is_starting = pending.is_spare && pending.last_answer.is_none();
         if lasted > tolerated && !is_starting {

@@ -148,6 +148,10 @@ impl Call {
             }
         };
 
+        if let Ok(client) = &mut client {
+            client.set_timeout(timeout);
+        }
+
         let sent_at = context.activity.record_send();
         if is_load {
             context.outstanding.sent(sent_at);
