@@ -174,9 +174,12 @@ fn parse_groups(text: &str) -> Result<Plan, String> {
 fn leadership_is_not_transferred_in_a_store_of_one_node() {
     let actions = |size| {
         Vec::from_iter(
-            example("etcd-hunt.toml", &vars(&[("size", size), ("operator", "maintains")]))
-                .store
-                .action_names(),
+            example(
+                "etcd-hunt.toml",
+                &vars(&[("size", size), ("operator", "maintains"), ("model", "register")]),
+            )
+            .store
+            .action_names(),
         )
     };
     assert_eq!(actions("1"), ["compact", "defragment"]);
