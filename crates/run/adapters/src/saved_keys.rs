@@ -112,6 +112,10 @@ impl Client for Shifted<Box<dyn Client>> {
         self.inner.perform_call(self.shift(group), call).await
     }
 
+    fn set_timeout(&mut self, timeout: std::time::Duration) {
+        self.inner.set_timeout(timeout);
+    }
+
     fn revisions(&self) -> Revisions {
         self.inner.revisions()
     }
