@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after a driver has resumed its load it may log as probing.
 const RESUME_MARGIN: Duration = Duration::from_millis(50);
 
+const MAX_STARVED_PAUSES: u32 = 8;
+
 /// Which keys' waits must end in a wait for service.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Keys {
@@ -100,18 +102,24 @@ impl Executor {
 
     /// Returns once the whole store has served under load `since` then, or the nemesis has stopped waiting for it.
     pub(crate) async fn await_service(&self, mut since: Time, keys: Keys) {
-        let (limit, mut has_paused) = (self.plan.store.ready.heal, false);
+        let (limit, mut pauses) = (self.plan.store.ready.heal, 0);
         while !self.has_stopped_waiting() {
-            match self.wait_once(since, if has_paused { Keys::None } else { keys }).await {
+            let began = self.cluster.now().latest;
+            match self.wait_once(since, if pauses > 0 { Keys::None } else { keys }).await {
                 Waited::Served => return,
-                Waited::ServedWhilePaused(_) if !has_paused => has_paused = true,
+                // On a starved machine the load may have been served, and only the drivers' reports late.
+                Waited::ServedWhilePaused(_)
+                    if pauses == 0 || pauses < MAX_STARVED_PAUSES && self.is_prolonged(limit / 2, began) =>
+                {
+                    pauses += 1
+                }
                 Waited::ServedWhilePaused(unserved) => {
                     self.stop_waiting(format!("{unserved} until the load was paused, twice in a row")).await
                 }
                 Waited::InVain(unserved) => {
                     if self.restart_after_disk_faults(&self.all(), limit, true).await {
                         drop(self.await_ready().await);
-                        (since, has_paused) = (self.cluster.now().latest + self.sample_time(), false);
+                        (since, pauses) = (self.cluster.now().latest + self.sample_time(), 0);
                     } else {
                         self.log_watched_since(self.windows.opened()).await;
                         self.stop_waiting(format!("{unserved} within {limit:?} (store.ready.heal)")).await;
