@@ -47,6 +47,6 @@ a fault that can never work would otherwise take all 30 minutes to be reported o
 
 ## What it costs
 
-- On a busy host, an adapter or a tester that is too slow can't be told from a starved one. Its load is made up, and the run may pass with all of its operations at a lower rate, which the headline gives.
+- On a busy host, an adapter or a tester that is too slow can't be told from a starved one. Its load is made up, and the run may pass with all of its operations at a lower rate, which the headline gives. That rate must [still reach `min_rate`](bugs/Y-601-made-up-load-waives-min-rate.md).
 - A night on a host that is often starved may use all of `tester.max_extension`.
 - The time for which faults are only held, while a driver suspects a loss, is not made up. A store that is often late would never finish.

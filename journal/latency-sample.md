@@ -26,7 +26,7 @@ Starvation only adds to a latency, so there are two samples, and both are fair:
 
 | The whole load | The calm time alone | The run |
 | --- | --- | --- |
-| Meets the limit, with enough probes | Is not looked at | Passes, and owes nothing more. That was a pass before too |
+| Meets the limit, with enough probes, and [did so by its planned end](bugs/Y-603-extension-dilutes-latency.md) | Is not looked at | Passes, and owes nothing more. That was a pass before too |
 | Does not | Misses the limit | Ends as planned, and is judged on the calm time |
 | Does not | Has not missed it | Goes on, with faults, until it has had `workload.duration` of calm time or has used up `max_extension`. It passes if either sample is then large enough and meets the limit |
 

@@ -1,6 +1,6 @@
 # X-210 A server's failure was not seen if its supervisor had opened the port
 
-Status: fixed.
+Status: fixed, but for [Y-502](Y-502-worker-with-one-connection.md).
 
 - **Found by** an independent tester.
 - **How it showed.** A supervisor opened the port and forked the server, as under socket activation or in a pre-forking server. The server exited with 101, or by its own SIGKILL, and the run passed.

@@ -201,8 +201,6 @@ fn as_root_a_store_whose_replies_can_not_be_decoded_after_a_restart_is_neither_b
 #[test]
 fn as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid() {
     let case = Case::adapted("", "slow").workload("mix = { read = 50, write = 50 }\ntimeout = '5s'");
-    // A busy host would make the load up, were there any extension.
-    let case = Case { tester: "max_extension = '0s'", ..case };
     case.setup().finish().assert_because(Invalid, &["workload.min_rate"]);
 }
 

@@ -138,8 +138,7 @@ fn as_root_the_first_prepare_names_every_register() {
 /// The adapter makes 20 requests a second in each of two drivers, while the store is idle.
 #[test]
 fn as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall() {
-    let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }
-        tester.max_extension = '0s'";
+    let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }";
     one_node("honest", Some("slow"), plan).finish().assert_because(Invalid, &["of a call on its own"]);
 }
 

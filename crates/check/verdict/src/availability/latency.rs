@@ -4,7 +4,8 @@
 //! meet the limit, those that a lag delayed or kept from being sent included. Blame needs the probes that no lag touched.
 //!
 //! Probes are left out only by when they were due, and never by how they fared, so that the rest are a fair sample. That goes
-//! for each recovery, and for the time in which a machine was starved. A store that met the limit even so has earned its pass.
+//! for each recovery, and for the time in which a machine was starved. A store that met the limit even so has earned its pass,
+//! provided that it had by the planned end too: an extension must not dilute what the plan's own load showed.
 //! Any other is judged on the calm time alone, and the load [goes on](load_owed_to_latency) to make up for the rest.
 
 use std::collections::BTreeSet;
@@ -65,7 +66,8 @@ pub fn load_owed_to_latency(facts: &Facts) -> Duration {
     let (load, objective, whole) =
         (Interval { from: start, until }, Objective::of(facts), Periods::of(facts, limit));
     let calm_time = length(load) - whole.starved.length_within(load);
-    let is_undecided = !objective.is_passed_by(whole.measured_sample(facts))
+    let is_undecided = !(objective.is_passed_by(whole.measured_sample(facts))
+        && whole.is_met_with_starved_time(facts))
         && objective.is_met_by(whole.calm(facts).measured_sample(facts));
     if is_undecided { facts.plan.workload.duration.saturating_sub(calm_time) } else { Duration::ZERO }
 }
@@ -195,7 +197,19 @@ impl Periods {
     /// The whole load if the store met its limit in that, and otherwise only the calm time.
     fn judged(facts: &Facts, limit: Duration) -> Periods {
         let whole = Periods::of(facts, limit);
-        if Objective::of(facts).is_met_by(whole.measured_sample(facts)) { whole } else { whole.calm(facts) }
+        if whole.is_met_with_starved_time(facts) { whole } else { whole.calm(facts) }
+    }
+
+    fn is_met_with_starved_time(&self, facts: &Facts) -> bool {
+        let (objective, counted) = (Objective::of(facts), facts.account().counted());
+        let (mut left, from) = (facts.owed_load(), facts.load.map_or(Time(i64::MIN), |load| load.start));
+        let planned = counted.within(Interval { from, until: Time(i64::MAX) }).map_while(|part| {
+            let taken = length(part).min(left);
+            left -= taken;
+            (!taken.is_zero()).then(|| Interval { until: part.from + taken, ..part })
+        });
+        let planned = Spans::from_iter(planned.flat_map(|part| self.measured.within(part)));
+        [&self.measured, &planned].into_iter().all(|when| objective.is_met_by(self.sample(facts, when)))
     }
 
     fn calm(self, facts: &Facts) -> Periods {

@@ -123,10 +123,10 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, sent: &Sent) -> Option<Str
     let without_faults = worth(analysis.coverage.fault_free.values().map(|attempts| attempts.total).sum())?;
     let fault_free = sent.offered_for(facts.fault_free(sent.whole));
     let share = without_faults.div_duration_f64(fault_free);
+    // Load that is made up later raises the total, and not the rate.
+    let owed = (facts.owed_load() + facts.account().unsent()).min(lasted);
     let is_below = |least: f64| {
-        share < least
-            && in_all < facts.owed_load().min(lasted).mul_f64(least)
-            && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE
+        share < least && in_all < owed.mul_f64(least) && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE
     };
     let delay = facts.log.iter().find_map(|logged| match logged.event {
         RunEvent::Health(HealthEvent::AdapterWaits { delay }) => Some(delay),

@@ -30,6 +30,7 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "check" => return vec![check(rest)],
         "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
         "starved" => return vec![starved(rest)],
+        "made-up" => return vec![by_serde_name("unsent", rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
