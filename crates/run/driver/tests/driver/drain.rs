@@ -204,6 +204,23 @@ async fn a_canary_that_is_held_back_at_the_tail_after_its_first_delivery_is_push
     assert!(is_legal(&rig).await);
 }
 
+/// Its fillers pile up while it answers "empty", and each burst delivers only so many.
+#[tokio::test(start_paused = true)]
+async fn a_slow_queue_that_delivers_in_bursts_is_drained() {
+    let rig = loaded(|store| store.delay = Some(Box::new(|_| Duration::from_millis(20)))).await;
+    let bursts = async {
+        loop {
+            rig.store.state().idle_until = Some(Instant::now() + Duration::from_millis(2000));
+            sleep(Duration::from_millis(2500)).await;
+        }
+    };
+    let drained = tokio::select! {
+        drained = rig.ask(Drain::default()) => drained,
+        never = bursts => never,
+    };
+    assert_eq!(drained, Drained::Yes);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_search_pushes_a_message_through_that_is_held_back() {
     let rig = Rig::start(&QUEUES.replace("keys = 3", "keys = 1")).await;

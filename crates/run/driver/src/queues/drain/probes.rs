@@ -91,6 +91,7 @@ impl Probes {
     pub async fn send(kind: Kind, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<Probes> {
         let unacknowledged = drain.worker_pool.unacknowledged();
         let mut probes = Probes { kind, sent: FxHashMap::default(), unacknowledged };
+        drain.deliveries.close_fillers();
         probes.enqueue(drain, Role::Probe, keys.repeat(kind.per_queue())).await?;
         Ok(probes)
     }
@@ -117,7 +118,8 @@ impl Probes {
         let share = MAX_FILLERS / keys.len();
         let batch = |key: Key| {
             let fillers = &self.sent[&key].fillers;
-            let is_moving = fillers.iter().any(|&value| deliveries.count(value) > 0);
+            let is_moving = self.all_delivered(key, deliveries)
+                || fillers.iter().any(|&value| deliveries.count(value) > 0);
             repeat_n(key, if is_moving { 0 } else { fillers.len().min(share) }.max(MIN_FILLERS))
         };
         let keys = keys.iter().copied().filter(is_late).flat_map(batch).collect();

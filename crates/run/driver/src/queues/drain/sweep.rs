@@ -96,6 +96,11 @@ impl Deliveries {
         self.fillers.insert(value);
     }
 
+    /// No more of those fillers will be sent, and the next probes wait behind them, so their delivery is now progress.
+    pub fn close_fillers(&mut self) {
+        self.probes.extend(self.fillers.drain());
+    }
+
     pub fn expect_probe(&mut self, value: i64) {
         self.probes.insert(value);
     }
