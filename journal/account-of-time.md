@@ -23,7 +23,7 @@ The end grows throughout a suspension. The nemesis used to begin its last recove
 
 ## How much starved load to make up
 
-A black box does not say whether load was unsent because of the host, or because the plan's rate is too high anyway. Three bounds keep such a run short. Their constants are guesses that the runs below did not contradict.
+A black box does not say whether load was unsent because of the host, or because the plan's rate is too high anyway. Three bounds keep such a run short. Their constants are guesses, and [one run](bugs/X-802-starved-load-not-made-up.md) suggests that they are too tight.
 
 1. A starved second is worth at least the cube of the machine's share, and at least 5%. At 97% that extends a load by under a tenth. A linear bound is too tight: with 45% of the CPU time, one test left 66% of its load unsent.
 2. The load is made up in full only until it has lasted three times its duration. It goes on to ten times only for what a pass still lacks.
