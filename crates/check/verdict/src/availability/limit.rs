@@ -68,7 +68,7 @@ pub(super) struct Limit<'a> {
     incidents: Spans,
     slews: Slews,
     starvation: Starvation,
-    /// From each batch that is void until the next.
+    /// From each batch that was voided for starvation until the next.
     repeated: Spans,
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
@@ -330,7 +330,9 @@ impl<'a> Limit<'a> {
 fn repeated_batches(facts: &Facts) -> Spans {
     let ends = facts.journal.batches().skip(1).map(|next| Time(next.began().0 - 1)).chain([Time(i64::MAX)]);
     let void =
-        facts.journal.batches().zip(ends).filter(|(batch, _)| batch.last_to_end().voided_at().is_some());
+        facts.journal.batches().zip(ends).filter(|(batch, _)| {
+            batch.last_to_end().was_starved && batch.last_to_end().voided_at().is_some()
+        });
     void.map(|(batch, until)| Interval { from: batch.began(), until }).collect()
 }
 

@@ -118,6 +118,7 @@ impl Run {
             Json::String(name) if name != "NoRecovery" => json!({ name: window.until }),
             ending => ending,
         };
+        let was_starved = fields.remove("was_starved").unwrap_or(false.into());
         let as_fault = |(name, value): (&String, &Json)| serde_json::from_value(json!({ name: value })).ok();
         let fault = fields.iter().find_map(as_fault).expect("a fault");
         let mut injection = Injection::intended(fault, Default::default());
@@ -131,7 +132,7 @@ impl Run {
         overlay(&mut injection, json!(fields));
         let episodes = &mut self.facts.journal.episodes;
         let turn = episodes.iter().filter(|episode| episode.stands()).count();
-        let episode = json!({ "turn": turn, "name": "script", "began": window.from, "faults": [injection], "ending": ending });
+        let episode = json!({ "turn": turn, "name": "script", "began": window.from, "faults": [injection], "ending": ending, "was_starved": was_starved });
         episodes.push(serde_json::from_value::<Episode>(episode).unwrap());
     }
 

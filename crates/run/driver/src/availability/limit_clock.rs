@@ -39,13 +39,22 @@ impl LimitClock {
         now - since >= limit && !heard.as_ref().is_some_and(is_prolonged)
     }
 
-    /// How long a `timeout` lasts at the rate at which limits have run lately.
-    pub fn stretched(&self, timeout: Duration) -> Duration {
+    /// How many times as long as usual a limit has lasted lately.
+    pub fn slowdown(&self) -> f64 {
         let State { clock, heard } = &*self.0.lock();
-        let Some((_, now)) = *heard else { return timeout };
+        let Some((_, now)) = *heard else { return 1.0 };
         let until = clock.known(Interval { from: now, until: now }).until;
-        let counted = clock.counted(Interval { from: Time(until.0 - RECENT.as_nanos() as i64), until });
-        timeout.mul_f64(RECENT.div_duration_f64(counted)).min(timeout + MAX_STRETCH)
+        RECENT.div_duration_f64(
+            clock.counted(Interval { from: Time(until.0 - RECENT.as_nanos() as i64), until }),
+        )
+    }
+
+    /// How long a `timeout` lasts at that rate.
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        match self.slowdown() {
+            slowdown if slowdown > 1.0 => timeout.mul_f64(slowdown).min(timeout + MAX_STRETCH),
+            _ => timeout,
+        }
     }
 
     /// Returns once a `limit` that begins now has run out.

@@ -4,12 +4,15 @@
 //! its limit, each driver closes its idle clients, abandons the requests that still hold its workers, and sends only a
 //! fixed number of probes, each on a new client. They are ordinary recorded operations.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use plan::Plan;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
+
+use crate::availability::limit_clock::LimitClock;
 
 /// How many probes a driver sends in the time of one limit. A store that fails most requests at random serves one of so
 /// many, and each may need a new connection.
@@ -85,19 +88,34 @@ impl Deadline {
 /// The fixed rate of the probes. Those that hang are spread over the limit, so that a worker is left for the next.
 pub struct ProbeRate {
     interval: Duration,
-    hanging_interval: Duration,
+    timeout: Duration,
+    limit: Duration,
+    workers: u32,
+    clock: Arc<LimitClock>,
     last: Option<Instant>,
 }
 
 impl ProbeRate {
-    pub fn new(plan: &Plan, workers: usize) -> ProbeRate {
-        let held = plan.workload.timeout.min(plan.store.ready.heal);
-        let interval = MIN_PROBE_INTERVAL.max(plan.store.ready.heal / PROBES_A_LIMIT);
-        ProbeRate { interval, hanging_interval: interval.max(held / workers.max(1) as u32), last: None }
+    pub fn new(plan: &Plan, workers: usize, clock: Arc<LimitClock>) -> ProbeRate {
+        let (timeout, limit) = (plan.workload.timeout, plan.store.ready.heal);
+        let interval = MIN_PROBE_INTERVAL.max(limit / PROBES_A_LIMIT);
+        ProbeRate { interval, timeout, limit, workers: workers.max(1) as u32, clock, last: None }
+    }
+
+    /// The load is paused by the wall clock, so a slow limit has more than its second half left.
+    fn hanging_interval(&self) -> Duration {
+        let spread = match self.clock.slowdown() {
+            slowdown if slowdown > 1.0 => self.limit.mul_f64(1.5 * slowdown - 0.5),
+            _ => self.limit,
+        };
+        self.interval.max(self.timeout.min(spread) / self.workers)
     }
 
     pub fn is_due(&self, in_flight: usize, now: Instant) -> bool {
-        self.has_idled(if in_flight < MAX_QUICK_PROBES { self.interval } else { self.hanging_interval }, now)
+        self.has_idled(
+            if in_flight < MAX_QUICK_PROBES { self.interval } else { self.hanging_interval() },
+            now,
+        )
     }
 
     pub fn has_idled(&self, time: Duration, now: Instant) -> bool {
@@ -112,6 +130,9 @@ impl ProbeRate {
 #[cfg(test)]
 mod tests {
     use std::path::Path;
+
+    use history::{Interval, Time};
+    use results::starvation::{News, Spell};
 
     use super::*;
 
@@ -136,8 +157,8 @@ mod tests {
             "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore', ready.heal = '4s' }
             workload.timeout = '100s'";
         let plan = Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap();
-        let sent_in_2s = |hang: bool| {
-            let (mut rate, start, mut sent) = (ProbeRate::new(&plan, 10), Instant::now(), 0);
+        let sent_in_2s = |hang: bool, clock| {
+            let (mut rate, start, mut sent) = (ProbeRate::new(&plan, 10, clock), Instant::now(), 0);
             for now in (0..2000).map(|tick| start + MS * tick) {
                 if rate.is_due(if hang { sent } else { 0 }, now) {
                     rate.spend(now);
@@ -146,6 +167,12 @@ mod tests {
             }
             sent
         };
-        assert_eq!([false, true].map(sent_in_2s), [400, 6]);
+        assert_eq!([false, true].map(|hang| sent_in_2s(hang, Arc::default())), [400, 6]);
+        // The limit then lasts for 16 s.
+        let (starved, during) =
+            (LimitClock::default(), Interval { from: Time(0), until: Time(0) + MS * 9000 });
+        let spell = Spell { during, share_percent: 50, latest_wakeup: MS, store_delay: MS };
+        starved.hear(News { spells: vec![spell], known_until: during.until }, during.until);
+        assert_eq!(sent_in_2s(true, starved.into()), 2);
     }
 }

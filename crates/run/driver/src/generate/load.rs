@@ -120,7 +120,7 @@ impl Load {
             wanted_size: None,
             rng: rng(),
             paused: None,
-            probe_rate: ProbeRate::new(plan, workers),
+            probe_rate: ProbeRate::new(plan, workers, worker_context.limit_clock.clone()),
             control_key: ControlKey::new(plan.store.ready.heal, now),
             probes: 0,
             service_probes: 0,

@@ -218,7 +218,14 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         let pace =
             Pace::new(self.settings.rate(), self.idle.len(), self.shared.scoreboard.clone(), Instant::now())
                 .with_bursts(self.settings.added_by_bursts());
-        let turns = Turns::new(pace, ProbeRate::new(&self.settings.plan, self.idle.len()));
+        let turns = Turns::new(
+            pace,
+            ProbeRate::new(
+                &self.settings.plan,
+                self.idle.len(),
+                self.shared.worker_context.limit_clock.clone(),
+            ),
+        );
         let phase =
             Phase { load: Some((since, turns)), writes: Some(Kind::Write), over: stop, ..Phase::default() };
         self.run(phase, |workload, mut session| async move {
