@@ -79,7 +79,8 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
              it fail for one whole limit. Raise store.ready.heal if the store may take that long"
         ),
         Doubt::Starved => format!(
-            "{late}, but a machine was starved of CPU time, so the limit had not run out. Run less beside the store"
+            "{late}, but the tester had not watched it fail for one whole limit, which ran slowly since a machine was \
+             starved of CPU time. Run less beside the store"
         ),
         Doubt::Unwatched => format!(
             "{late}, but the tester did not watch it fail for one whole limit: the nemesis had stopped waiting, a \
