@@ -37,7 +37,7 @@ macro_rules! table {
             #[test]
             fn as_root_a_shard_that_stays_read_only_is_a_store_failure() {
                 let plan = patient_plan("read-only-shard", $name, $settings, $workload);
-                // A real run blames no store while its host is short of CPU time, so only one model makes one.
+                // On a starved host a real run takes over a minute to miss its limit, so only one model makes one.
                 let run = if $name == "register" { finish } else { simulate };
                 run(&plan).assert_verdict(StoreFailure);
             }
