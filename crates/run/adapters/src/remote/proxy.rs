@@ -143,6 +143,11 @@ impl Adapter for RemoteAdapter {
         false
     }
 
+    /// Only latency probes ask, and a simulated run has none.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     fn take_stop(&self) -> bool {
         false
     }
