@@ -11,4 +11,4 @@ A machine that can't report [keeps the run](B-606-hunt-forgets-a-cut-off-machine
 
 Tests: `a_suspicion_rules_out_a_pass_even_if_its_run_is_lost_or_preempted` in the hunt's simulation, and `a_status_shows_a_lost_reply_as_a_suspicion` in the controller's.
 
-Cost: retention no longer trims a run with a suspicion, which every run that died has. A suspicion that only the last analysis would find is still lost with a run that never finishes.
+Cost: retention no longer trims a run with a suspicion, which every run that died has. A suspicion that only the last analysis would find is still lost with a run that never finishes (`known_bug_b_610_a_run_that_was_cut_off_is_kept_until_its_record_is_checked`). To keep every such run would leave it in its team's share of the reserve, where it can shut out the very run that took the machine.

@@ -41,3 +41,17 @@ fn a_gate_that_was_cancelled_after_its_first_run_is_not_recorded() {
     let (world, ..) = world.run(|_, _| Fate::Fails);
     assert!(world.hunt.ledger().why_no_baseline("main", &world.settings).unwrap().contains("interrupted"));
 }
+
+#[test]
+fn known_bug_kn_1_a_known_failure_that_spoils_far_more_keys_is_new() {
+    let World { mut hunt, plans, .. } = World::new(0, settings(100), 0, 0.0);
+    let order = hunt.assign(Duration::ZERO, "a", 1, &plans).remove(0);
+    let run = Run { order, fate: Fate::Fails, ends_s: 20, is_cancelled: false, saved_s: None };
+    let [before, now] = [(20, 2), (10, 30)].map(|(runs, keys)| {
+        let (mut build, mut summary) = (Build::default(), run.summary(Fate::Fails));
+        summary.failures[0].count = keys;
+        (0..runs).for_each(|_| build.add_runs(&Build::of_run(&summary)));
+        build
+    });
+    assert!(before.change_in(&now, STALE).is_some());
+}
