@@ -298,7 +298,9 @@ impl Example {
                 Err(Failure::Certain(_)) => Outcome::Failed,
                 Err(Failure::Unknown(_) | Failure::Unreadable(_)) => Outcome::Unknown,
             };
-            if outcome == Outcome::Unknown || !client.is_open() {
+            // The session of a lost reply may be dead, and its later calls would then not show a false `failed`.
+            let is_disturbed = outcome == Outcome::Failed && lost.is_some_and(|lost| lost.call == ops.len());
+            if outcome == Outcome::Unknown || is_disturbed || !client.is_open() {
                 sleep(RETRY_WAIT).await;
                 client = self.connect().await?;
             }
