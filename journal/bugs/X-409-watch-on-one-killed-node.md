@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause.** A pass needs an event from a poll that began during a fault, and a dead node gives none.
 - **Fix.** No store can meet such a plan, so it is refused, with the advice to add `pause` or nodes. Dropping the obligation would have loosened a rule for a pass.
 - **Tests.** `some_fault_must_leave_a_node_that_can_deliver_an_event`.
-- **Cost and limits.** None.
+- **Cost and limits.** A plan with scripts is not refused, so that a violation can still be shrunk to one kill. A correct store is still `invalid` under it.

@@ -625,13 +625,15 @@ fn victim(plan: &Plan, script: &Script, name: &str, field: &str) -> Checked {
     Ok(())
 }
 
-/// A pass of `watch` needs an event from a poll that began while a fault was in force.
+/// A pass of `watch` needs an event from a poll that began while a fault was in force. A plan with scripts
+/// is let through, since it may be a shrunk one or a run's schedule, which need only repeat a violation.
 fn watch_under_faults(plan: &Plan) -> Checked {
     let kinds = plan.faults.planned_kinds();
     let leaves_a_process = |kind: &FaultKind| !kind.stops_node() || *kind == FaultKind::Pause;
     require!(
         !matches!(plan.workload.model.group(), Some(GroupModel::Watch(_)))
             || plan.store.nodes > 1
+            || !plan.faults.scripts.is_empty()
             || kinds.is_empty()
             || kinds.iter().any(leaves_a_process),
         "workload.model",
