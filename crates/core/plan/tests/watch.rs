@@ -15,8 +15,12 @@ fn parse(nodes: u16, model: &str, rest: &str) -> Result<Plan, String> {
 #[test]
 fn some_fault_must_leave_a_node_that_can_deliver_an_event() {
     assert!(parse(1, "watch", "faults.kinds = ['kill']").unwrap_err().contains("leaves the only node dead"));
-    parse(1, "watch", "faults.scripts = [{ steps = [{ at = '0s', until = '1s', fault.kill = 'n1' }] }]")
-        .unwrap();
+    parse(
+        1,
+        "watch",
+        "faults.scripts = [{ name = 'kill', steps = [{ at = '0s', until = '1s', fault.kill = 'n1' }] }]",
+    )
+    .unwrap();
     for (nodes, model, kinds) in
         [(1, "watch", "'kill', 'pause'"), (1, "watch", ""), (3, "watch", "'kill'"), (1, "register", "'kill'")]
     {
