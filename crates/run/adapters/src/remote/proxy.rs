@@ -191,6 +191,9 @@ impl Client for RemoteClient {
         }
     }
 
+    /// Only built-in adapters are remote, and none keeps a timeout of its own.
+    fn set_timeout(&mut self, _timeout: std::time::Duration) {}
+
     fn revisions(&self) -> Revisions {
         self.revisions
     }
