@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
+use object_store::path::PathPart;
 use serde::{Deserialize, Serialize};
+
+use crate::hunting::SIMULATED_FILES;
 
 const LONGEST: usize = 1024;
 
@@ -25,6 +28,17 @@ impl RelativePath {
         self.parts().fold(folder.to_owned(), |path, part| path.join(part))
     }
 
+    /// Where an archive's directory has the file, within this `copy` of a run. It percent-encodes a name as a bucket does.
+    pub(crate) fn in_archive(&self, copy: &Path) -> PathBuf {
+        self.parts().fold(copy.to_owned(), |path, part| path.join(PathPart::from(part).as_ref()))
+    }
+
+    /// The inverse of [`in_archive`](Self::in_archive).
+    pub(crate) fn within_archive(copy: &Path, file: &Path) -> anyhow::Result<Self> {
+        let stored = file.strip_prefix(copy)?.to_string_lossy();
+        object_store::path::Path::from_url_path(stored)?.as_ref().parse()
+    }
+
     pub fn join(&self, rest: &Self) -> Self {
         Self(self.parts().chain(rest.parts()).collect::<Vec<_>>().join("/"))
     }
@@ -36,6 +50,13 @@ impl RelativePath {
     pub fn parts(&self) -> impl Iterator<Item = &str> {
         self.0.split_terminator('/')
     }
+}
+
+/// Whether a `path` within a run's folder is no part of the run, as a transfer in progress or a scratch folder is. A dot marks
+/// those, except among the shipped files, whose names are the user's.
+pub(crate) fn is_hidden(path: &Path) -> bool {
+    let shipped = path.ancestors().filter(|folder| folder.ends_with(SIMULATED_FILES)).last();
+    shipped.unwrap_or(path).iter().any(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
 impl TryFrom<String> for RelativePath {

@@ -284,6 +284,17 @@ impl Archive {
 
     /// Returns the files of which no copy is good.
     pub(super) async fn withdraw_all(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Manifest {
+        self.withdraw_each(copies, wanted, to, RelativePath::under).await
+    }
+
+    /// As [`withdraw_all`](Self::withdraw_all), with each file at its `place` in `to`.
+    pub(super) async fn withdraw_each(
+        &self,
+        copies: &[Copy],
+        wanted: &Manifest,
+        to: &Path,
+        place: fn(&RelativePath, &Path) -> std::path::PathBuf,
+    ) -> Manifest {
         let (mut withdrawals, mut is_good) = (FuturesUnordered::new(), vec![false; wanted.len()]);
         for takes_top in [true, false] {
             for (index, (path, hash)) in wanted.iter().enumerate() {
@@ -297,8 +308,9 @@ impl Archive {
                 {
                     is_good[done] = outcome;
                 }
-                withdrawals
-                    .push(async move { (index, self.withdraw(copies, &path, hash, &path.under(to)).await) });
+                withdrawals.push(async move {
+                    (index, self.withdraw(copies, &path, hash, &place(&path, to)).await)
+                });
             }
         }
         while let Some((done, outcome)) = withdrawals.next().await {

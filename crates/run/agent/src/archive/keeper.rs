@@ -24,6 +24,7 @@ use super::{
     TRIMMED, TRIMMED_NOTE, TooLarge, ask_all, has_hash, hash_of, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
+use crate::path::is_hidden;
 use crate::server::{blocking, folder};
 
 /// Lists the files of a copy that were damaged when its contents were last checked, if any were. The time of that check
@@ -320,7 +321,7 @@ impl Keeper<'_> {
         let missing = tokio::select! {
             biased;
             full = run_out_of_room => return full,
-            missing = self.archive.withdraw_all(copies, &wanted, to) => missing,
+            missing = self.archive.withdraw_each(copies, &wanted, to, RelativePath::in_archive) => missing,
         };
         let is_good = missing.is_empty();
         // The team's folder and the archive's may have new entries too.
@@ -329,7 +330,7 @@ impl Keeper<'_> {
             wanted.retain(|path, _| !missing.contains(path));
             // The files are in order, so a folder is synced with the first of its files.
             let mut previous = PathBuf::new();
-            for file in wanted.paths().map(|path| path.under(&to)) {
+            for file in wanted.paths().map(|path| path.in_archive(&to)) {
                 let is_unsynced = |path: &&Path| path.starts_with(&top) && !previous.starts_with(path);
                 file.ancestors().take_while(is_unsynced).try_for_each(|path| File::open(path)?.sync_all())?;
                 previous = file;
@@ -349,11 +350,12 @@ impl Audit {
         let suspects = read(DAMAGED)?.and_then(parse).unwrap_or_default();
         let (has_manifest, is_trimmed) = (manifest.is_some(), copy.join(TRIMMED).exists());
         let mut damaged = manifest.unwrap_or_default();
-        damaged.retain(|path, hash| match path.under(copy) {
+        damaged.retain(|path, hash| match path.in_archive(copy) {
             _ if is_trimmed && !is_at_top(path) => false,
             file if depth == Depth::Contents || suspects.contains(path) => !has_hash(&file, hash),
             file => !file.is_file(),
         });
+        damaged.retain(|path, hash| !recover_misnamed(copy, path, hash));
         if depth == Depth::Contents {
             File::open(copy).and_then(|copy| copy.set_modified(SystemTime::now())).ok();
         }
@@ -364,7 +366,7 @@ impl Audit {
             let noted = json.map_err(Into::into).and_then(|json| replace(copy, DAMAGED, &json));
             // With no note, a damaged file would pass the next check of names.
             if noted.is_err() && archived.manifest.is_some() {
-                damaged.paths().for_each(|path| drop(fs::remove_file(path.under(copy))));
+                damaged.paths().for_each(|path| drop(fs::remove_file(path.in_archive(copy))));
             }
         }
         Ok(Audit { has_manifest, is_trimmed, damaged })
@@ -378,6 +380,18 @@ impl Audit {
             false => Condition::Whole,
         }
     }
+}
+
+/// An earlier build restored a file under its plain name, which no reader asks for. Returns whether the file is now in place.
+fn recover_misnamed(copy: &Path, path: &RelativePath, hash: &blake3::Hash) -> bool {
+    let (plain, stored) = (path.under(copy), path.in_archive(copy));
+    // The plain name may be where another file belongs, so it stays.
+    let link = || {
+        stored.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::remove_file(&stored).ok();
+        fs::hard_link(&plain, &stored)
+    };
+    plain != stored && has_hash(&plain, hash) && link().is_ok()
 }
 
 /// A copy that the run's entry does not name.
@@ -447,12 +461,12 @@ impl Stray {
 pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf], max_bytes: u64) -> Result<Manifest> {
     let mut bytes = 0;
     let is_listed = |entry: &walkdir::DirEntry| {
-        !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != TRIMMED
+        entry.path().strip_prefix(copy).is_ok_and(|path| !is_hidden(path) && path != Path::new(TRIMMED))
     };
     let entries = paths.iter().flat_map(|path| WalkDir::new(path).into_iter().filter_entry(is_listed));
     let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
         let file = entry?.into_path();
-        let path = RelativePath::within(copy, &file)?;
+        let path = RelativePath::within_archive(copy, &file)?;
         bytes += (path.as_str().len() + size_of::<blake3::Hash>()) as u64;
         ensure!(bytes <= max_bytes, TooLarge { max_bytes });
         Ok((path, hash_of(&file, u64::MAX)?))

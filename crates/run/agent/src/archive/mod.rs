@@ -37,7 +37,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use blake3::{Hash, Hasher};
@@ -119,6 +119,20 @@ impl Archive {
     /// `None` unless the run is recorded as archived.
     pub async fn entry(&self) -> Result<Option<Entry<Archived>>, coordination::Error> {
         self.store.get(&Archived::ALL.key(&self.run)).await
+    }
+
+    /// Lists as unarchived a run that `began` then and has ended, if etcd has no trace of it. A night would otherwise pass
+    /// without it.
+    pub(crate) async fn list_if_forgotten(&self, began: SystemTime) -> Result<()> {
+        let listed = UNARCHIVED.key(&self.run);
+        if self.entry().await?.is_none() && self.store.get(&listed).await?.is_none() {
+            let commit = (self.store.transaction())
+                .require(&listed, Revision::ABSENT)
+                .require(&Archived::ALL.key(&self.run), Revision::ABSENT)
+                .require(&entry::DELETED.key(&self.run), Revision::ABSENT);
+            commit.put(&listed, &began).commit().await?;
+        }
+        Ok(())
     }
 
     /// Whether the machine has that file in the run's part of its archive. Fails if the machine does not say.
@@ -213,6 +227,6 @@ async fn ask_all<'a, T, F: Future<Output = Result<T>>>(
 }
 
 /// Whether `since` is at least `age` ago by the wall clock.
-fn is_older(since: std::time::SystemTime, age: Duration) -> bool {
+fn is_older(since: SystemTime, age: Duration) -> bool {
     since.elapsed().is_ok_and(|elapsed| elapsed >= age)
 }

@@ -144,7 +144,7 @@ impl Archive {
         fs::create_dir_all(to)?;
         let (draft, mut files) = (tempfile::Builder::new().prefix(".partial").tempdir_in(to)?, Vec::new());
         let is_of_run = |path: &RelativePath| {
-            let is_hidden = path.parts().any(|part| part.starts_with('.'));
+            let is_hidden = crate::path::is_hidden(path.as_str().as_ref());
             !is_hidden && !is_under(path, &[TRIMMED]) && !path.as_str().starts_with(ATTEMPT_PREFIX)
         };
         for path in self.fleet.archived_files(machine, attempt).await?.into_iter().filter(is_of_run) {

@@ -101,8 +101,8 @@ impl ArchiveStore {
     /// The part of the archive that has this file or folder, if either has.
     async fn holder_of(&self, name: &Path) -> &ArchiveStore {
         let earlier = self.earlier.as_ref().and_then(|earlier| earlier.directory.as_ref());
-        match earlier.zip(Path::from_url_path(name).ok()) {
-            Some((top, name)) if tokio::fs::metadata(top.join(name.as_ref())).await.is_ok() => self.local(),
+        match earlier {
+            Some(top) if tokio::fs::metadata(top.join(name.as_ref())).await.is_ok() => self.local(),
             _ => self,
         }
     }
@@ -215,11 +215,12 @@ impl ArchiveStore {
     ) -> anyhow::Result<Option<FinishedAttempt>> {
         for name in self.attempts(team, run).await?.into_iter().rev() {
             let prefix = Self::name(team, run, &name);
+            let manifest = Self::name(team, run, &name.join(&MANIFEST.parse()?));
             let (mut objects, mut bytes, mut finished) = (self.objects.list(Some(&prefix)), 0, None);
             while let Some(object) = objects.try_next().await? {
-                match object.location.filename() {
-                    Some(MANIFEST) => finished = Some(object.last_modified.into()),
-                    _ => bytes += object.size,
+                match object.location == manifest {
+                    true => finished = Some(object.last_modified.into()),
+                    false => bytes += object.size,
                 }
             }
             if let Some(at) = finished {
@@ -346,6 +347,23 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_directory_has_a_file_where_its_keeper_looks_and_serves_it_from_behind_a_bucket() {
+        let (top, memory) = (tempfile::tempdir().unwrap(), Arc::new(InMemory::new()));
+        let directory = ArchiveStore::in_directory(top.path().to_owned()).unwrap();
+        let path: RelativePath = "a[1]/é %41~#2".parse().unwrap();
+        let name = ArchiveStore::name(&"red".parse().unwrap(), &"r1".parse().unwrap(), &path);
+        directory.objects.put(&name, "bytes".into()).await.unwrap();
+        let copy = top.path().join("red/r1");
+        assert!(path.in_archive(&copy).is_file());
+        assert_eq!(RelativePath::within_archive(&copy, &path.in_archive(&copy)).unwrap(), path);
+        let bucket = ArchiveStore {
+            earlier: Some(directory.into()),
+            ..ArchiveStore::new(memory.clone(), memory, None)
+        };
+        assert!(bucket.holder_of(&name).await.directory.is_some());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_deposit_has_one_part_in_flight() {

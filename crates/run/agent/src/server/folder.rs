@@ -15,6 +15,7 @@ use rustix::process::{getegid, geteuid};
 use walkdir::WalkDir;
 
 use super::ownership;
+use crate::path::is_hidden;
 use crate::{FileInfo, RelativePath};
 
 pub const CACHE: &str = "cache";
@@ -202,10 +203,10 @@ pub fn take_back(run: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Lists a folder's files, except hidden ones: transfers in progress and a local run's scratch folder.
+/// Lists a folder's files, except [hidden](is_hidden) ones.
 pub fn list(run: &Path, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> {
     let is_shown = |entry: &walkdir::DirEntry| {
-        entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
+        entry.depth() == 0 || !entry.path().strip_prefix(run).is_ok_and(is_hidden)
     };
     let mut files = Vec::new();
     for entry in WalkDir::new(folder.under(run)).sort_by_file_name().into_iter().filter_entry(is_shown) {

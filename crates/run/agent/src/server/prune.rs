@@ -1,12 +1,13 @@
 //! Deletes a run from the machines that it ran on, once it has ended and has been archived for long enough.
 //!
 //! A run that was never archived is never pruned, because there is no other copy. Nor is one whose archive lacks
-//! this machine's files, or has lost a copy.
+//! this machine's files, or has lost a copy. If etcd has forgotten a run that is still here, it is listed again.
 
 use std::path::Path;
 use std::time::Duration;
 
 use coordination::{Claim, RunId, Team};
+use record::Record;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -40,9 +41,23 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
             let (folder, guard) = (config.folders.run(&team, &run), config.archive_guard());
             blocking(move || guard.remove_own(&folder, 1, is_not_archived)).await?;
             info!("pruned run {run} of team {team}");
+        } else if let Err(error) = list_again(config, &team, &run).await {
+            warn!("can't list run {run} of team {team}: {error:#}");
         }
     }
     Ok(())
+}
+
+async fn list_again(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<()> {
+    let folder = config.folders.run(team, run);
+    // A run that the fleet refused may have a folder too.
+    let has_begun = tokio::fs::try_exists(folder.join(Record::FOLDER)).await?;
+    if !has_begun || config.access.store.get(&Claim::key(run)).await?.is_some() {
+        return Ok(());
+    }
+    let folder = tokio::fs::metadata(folder).await?;
+    let began = folder.created().or_else(|_| folder.modified())?;
+    Archive::of_team(&config.access, team, run).list_if_forgotten(began).await
 }
 
 async fn is_due(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<bool> {

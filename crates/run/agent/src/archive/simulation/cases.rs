@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Simulation;
 use super::fleet::{Faults, MACHINES, write};
-use crate::archive::{Archived, Condition, Coverage, Depth, Keeper, MANIFEST, TRIMMED, TooLarge};
+use crate::archive::{Archived, Condition, Coverage, Depth, Keeper, MANIFEST, TRIMMED, TooLarge, UNARCHIVED};
 use crate::server::folder;
 
 /// A run that m0 has archived on m0 and m1, and that every machine has pruned.
@@ -541,4 +541,17 @@ async fn the_last_copy_is_fetched_and_copied_although_its_manifest_is_damaged() 
     folder::remove(&simulation.copy_on(&archived.keepers[1], &archived)).unwrap();
     assert_eq!(simulation.fetch_whole().await.0, [""; 0]);
     simulation.assert_survives_any_loss(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_etcd_has_forgotten_is_listed_again_unless_it_is_archived() {
+    let simulation = Simulation::new(1, false);
+    let (archive, began) = (simulation.world.archive(), SystemTime::UNIX_EPOCH);
+    let listed_after = async |time| {
+        archive.list_if_forgotten(time).await.unwrap();
+        archive.store.value(&UNARCHIVED.key(&archive.run)).await.unwrap()
+    };
+    assert_eq!([listed_after(began).await, listed_after(SystemTime::now()).await], [Some(began); 2]);
+    simulation.control(simulation.machine(0)).await.unwrap();
+    assert_eq!(listed_after(began).await, None);
 }

@@ -151,7 +151,7 @@ impl Fleet for Arc<World> {
             bail!("the transfer stalled");
         }
         // The upload is under way from here on, whether or not its sender goes on waiting.
-        let pending = (upload.name.under(&self.archive_folder(machine)), bytes);
+        let pending = (upload.name.in_archive(&self.archive_folder(machine)), bytes);
         self.late.lock().push(pending.clone());
         self.call(machine).await?;
         self.late.lock().retain(|other| *other != pending);
@@ -177,7 +177,7 @@ impl Fleet for Arc<World> {
 
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
         self.call(machine).await?;
-        read_limited(&name.under(&self.archive_folder(machine)), max_bytes)
+        read_limited(&name.in_archive(&self.archive_folder(machine)), max_bytes)
     }
 
     async fn hash(&self, machine: &MachineName, name: &RelativePath) -> Result<Hash> {

@@ -15,6 +15,7 @@ mod lost_entry;
 mod moved_disks;
 mod other_attempts;
 mod shared_directory;
+mod shipped_files;
 mod unsealed;
 
 use std::cell::Cell;
