@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use hunt::{Build, Fix, Settings};
+use hunt::{Build, Fix, Hunt, Settings};
 use plan::{Engine, Plan};
 
 use crate::ci::CiFlags;
@@ -178,7 +178,10 @@ impl Arguments {
             against,
             fix,
         };
-        Ok(Settings { min_episodes: self.min_episodes(&settings, first, jobs), ..settings })
+        Ok(Settings {
+            min_episodes: self.min_episodes(&settings, first, Hunt::most_own_jobs(&settings)),
+            ..settings
+        })
     }
 
     fn names_an_engine(&self) -> Result<bool> {

@@ -2,12 +2,10 @@
 
 use anyhow::Result;
 use history::Anomaly;
+use hunt::UNDECIDED_LOSSES;
 use verdict::{Facts, Failure, RunResult};
 
 use crate::exit::usage;
-
-/// What a missing value is called while it may yet come back.
-const UNDECIDED_LOSSES: [Anomaly; 3] = [Anomaly::StaleRead, Anomaly::Reordered, Anomaly::FalseEmpty];
 
 /// One bug often shows as several kinds of anomaly, and which of them comes first varies from run to run.
 pub fn signatures(facts: &Facts, result: &RunResult, chosen: &[String]) -> Result<Vec<String>> {

@@ -6,18 +6,22 @@
 
 use std::collections::BTreeMap;
 
+use history::Anomaly;
 use plan::{Engine, Plan};
 use serde::{Deserialize, Serialize};
 use verdict::Verdict;
 
 use crate::ledger::{Attempt, UnderWay};
 use crate::summary::clip;
-use crate::{Coverage, Hunt, RunName, Summary, Uncounted};
+use crate::{Coverage, Hunt, Ledger, RunName, Settings, Summary, Uncounted};
 
 /// Of the real runs that a hunt has room for, it makes one in so many beside its extra runs.
 const REAL_SHARE: usize = 4;
 /// In operations a second. A heavier load costs as much in a simulation as in true time.
 const MAX_EXTRA_RATE: u32 = 2000;
+
+/// What a missing value is called while it may yet come back. Only a run's final reads show it to be a lost write.
+pub const UNDECIDED_LOSSES: [Anomaly; 3] = [Anomaly::StaleRead, Anomaly::Reordered, Anomaly::FalseEmpty];
 
 /// How many runs a machine can have at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,10 +90,20 @@ impl Hunt {
         self.ledger.tally.extra.problem.get_or_insert_with(|| clip(why));
     }
 
-    /// No verdict waits for an extra run, so the last ones end with the last real run.
+    /// No verdict waits for an extra run, so the last ones end with the last real run, unless their final reads are needed.
     pub(crate) fn wants_extra_runs_under_way(&self) -> bool {
         let is_last = self.ledger.is_closed && self.ledger.under_way.values().all(UnderWay::is_extra);
-        self.makes_extra_runs() && !is_last
+        self.makes_extra_runs() && !is_last || self.needs_final_reads()
+    }
+
+    /// Whether final reads can decide if a failure is known. A run that is cancelled has none, so it would take a known loss
+    /// for a new stale read, and a new loss for a known stale read.
+    fn needs_final_reads(&self) -> bool {
+        let kinds =
+            Vec::from_iter(UNDECIDED_LOSSES.iter().chain([&Anomaly::LostWrite]).map(|it| format!("/{it}")));
+        let of_base = self.settings.against.iter().flat_map(|base| base.signatures());
+        let mut known = self.ledger.tally.listed_by_plan.iter().map(String::as_str).chain(of_base);
+        known.any(|signature| kinds.iter().any(|kind| signature.ends_with(kind)))
     }
 
     /// How many runs of the search the hunt has at once on its own engine, on all its machines.
@@ -98,6 +112,11 @@ impl Hunt {
         let most = capacity.on(settings.engine).min(settings.jobs);
         let is_real_first = self.ledger.tally.coverage.episodes < settings.real_episodes_first;
         if self.makes_extra_runs() && !is_real_first { (most / REAL_SHARE).max(1) } else { most }
+    }
+
+    /// The same for a hunt with these `settings` that has yet to begin, if it gets all the machines that it can use.
+    pub fn most_own_jobs(settings: &Settings) -> usize {
+        Hunt { capacity: settings.jobs.into(), ..Hunt::new(settings.clone(), Ledger::default()) }.own_jobs()
     }
 
     pub fn extra_jobs(&self) -> usize {

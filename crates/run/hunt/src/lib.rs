@@ -33,7 +33,7 @@ mod summary;
 
 pub use baseline::is_baseline_verdict;
 pub use conclusion::{Conclusion, Confirmation};
-pub use engines::{ExtraRuns, Slots};
+pub use engines::{ExtraRuns, Slots, UNDECIDED_LOSSES};
 pub use gate::Gate;
 pub use hunt::{Directive, Hunt, Loss, RunState, Saved};
 pub use leads::Lead;

@@ -189,3 +189,38 @@ fn a_gate_compares_each_engines_rate_with_that_engines_alone() {
     assert_eq!(gate(both(200), |_, _| Fate::Passes).gone[0].signature, STALE);
     assert_eq!(gate(settings(200), |_, _| Fate::Passes).gone, [], "a real hunt could not have seen it");
 }
+
+#[test]
+fn the_last_simulations_are_cancelled_unless_final_reads_decide_whether_a_failure_is_known() {
+    let is_cancelled = |signature: &str, is_of_base: bool| {
+        let base = Build { failures: [(signature.into(), 1)].into(), ..Build::default() };
+        let settings = Settings { against: is_of_base.then(|| base.clone()), ..both(100) };
+        let World { mut hunt, mut plans, .. } = World::new(0, settings, 0, 0.0);
+        plans.0.known_failures.extend(base.known_failures(false).filter(|_| !is_of_base));
+        hunt.capacity = 2.into();
+        let mut orders = hunt.assign(Duration::ZERO, "a", hunt.capacity, &plans);
+        let extra = (orders.pop().unwrap().number, RunState::Running { has_failed: false });
+        let real = Run {
+            order: orders.remove(0),
+            fate: Fate::Passes,
+            ends_s: 0,
+            is_cancelled: false,
+            saved_s: Some(0),
+        };
+        hunt.advance(Duration::from_secs(100));
+        hunt.receive("a", vec![(real.order.number, real.state(0)), extra.clone()])
+            .contains(&(extra.0, Directive::Cancel))
+    };
+    for is_of_base in [false, true] {
+        let known = ["register/lost-write", "queue/false-empty", "queue/duplicate"];
+        assert_eq!(known.map(|signature| is_cancelled(signature, is_of_base)), [false, false, true]);
+    }
+}
+
+#[test]
+fn only_the_real_share_of_a_hunts_jobs_sets_its_pace() {
+    let own =
+        |settings| [3, 12].map(|jobs| Hunt::most_own_jobs(&Settings { jobs, ..Settings::clone(settings) }));
+    let (on_both, real) = (both(100), Settings { cannot_simulate: Some("why".into()), ..both(100) });
+    assert_eq!([own(&on_both), own(&real)], [[1, 3], [3, 12]]);
+}
