@@ -133,7 +133,13 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let signatures = signatures(&facts, &result, request.signatures)?;
     let text = original.plan_text().map_err(unreadable)?;
     let overrides = Overrides { engine: request.engine, ..Overrides::default() };
-    let plan = Plan::load_text(&text, &original.plan(), &overrides).map_err(usage)?;
+    let plan = match Plan::load_text(&text, &original.plan(), &overrides) {
+        // The checkout's files serve only to give the new plan its links.
+        Err(_) if request.only_measures && result.trace.is_some() => {
+            measure::plan_with_copies(&text, &original.plan(), &simulated::load_pinned(&original)?)?
+        }
+        loaded => loaded.map_err(usage)?,
+    };
 
     let out = request.out.map_or_else(|| request.run.join(DEFAULT_FILE), Path::to_owned);
     require_utf8(&out)?;

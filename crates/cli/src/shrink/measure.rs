@@ -18,6 +18,7 @@ use super::other_failures::{Seen, folder_beside};
 use super::plan_file::PlanFile;
 use super::shrinker::cannot_start;
 use super::{Shrunk, TimeLimit, shows_any};
+use crate::exit::usage;
 use crate::run::{Event, Finished, Group};
 use crate::status_line::{StatusLine, clock};
 use crate::version::BUILD;
@@ -59,7 +60,8 @@ impl Measurement<'_> {
         let draft = self.scratch.join("plan.toml");
         PlanFile::at(&draft)
             .write(Best { plan: &plan, steps, reproduced: 1, tries: 1, fresh: false }, Shrunk::default())?;
-        let outcomes = self.vary(&Plan::load(&draft, &Overrides::default())?).await?;
+        let as_written = plan_with_copies(&std::fs::read_to_string(&draft)?, &draft, &self.pinned)?;
+        let outcomes = self.vary(&as_written).await?;
         let (seconds, cpu_s) = (self.limit.spent().as_secs_f64(), self.limit.cpu_seconds());
         let shrunk = Shrunk { seconds, cpu_s, ..self.shrunk }.without_plan();
         let Some((first, failures, tries)) = outcomes.rate() else { return Ok(shrunk) };
@@ -114,6 +116,15 @@ impl Measurement<'_> {
         let has_failed = result.is_ok_and(|result| shows_any(&result, &self.shrunk.signatures));
         Ok((!was_cancelled).then_some((number, has_failed)))
     }
+}
+
+/// The plan with this `text`, as it would be loaded if the `pinned` run's files were still where that found them.
+pub(super) fn plan_with_copies(text: &str, file: &Path, pinned: &Pinned) -> Result<Plan> {
+    let (mut plan, Plan { store, workload, .. }) =
+        (Plan::parse(text, file, &Overrides::default()).map_err(usage)?, pinned.inputs.plan.clone());
+    (plan.store.ship, plan.store.first_key) = (store.ship, store.first_key);
+    (plan.store.saved_damage, plan.workload.model) = (store.saved_damage, workload.model);
+    Ok(plan)
 }
 
 fn variation_of(plan: &Plan, number: u64) -> Plan {

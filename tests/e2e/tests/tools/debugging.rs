@@ -136,6 +136,7 @@ fn a_plan_with_no_rate_gets_one_from_the_kept_programs_although_the_fix_has_been
     build("replay-skips-log");
     user_dir.run("faultline run s.toml --out again", 1);
     user_dir.run(&format!("faultline hunt s.toml --confirm --bisect {AMPLE} --out unfixed"), 1);
+    user_dir.run(&format!("rm bug && faultline shrink s.run --measure {AMPLE} --out t.toml"), 0);
 }
 
 #[test]
