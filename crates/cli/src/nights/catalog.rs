@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use agent::Survey;
 use agent::archive::{Archive, Archived, UNARCHIVED};
-use agent::hunting::is_run_of_a_hunt;
+use agent::hunting::{is_run_of_a_hunt, number_of_run};
 use anyhow::{Context, Result};
 use controller::RunSpec;
 use coordination::{Access, Claim, RunId, Team};
@@ -17,7 +17,7 @@ use tracing::warn;
 use verdict::{RunDir, Verdict};
 
 use super::digest::{self, Digest};
-use crate::hunt::fleet::manage;
+use crate::hunt::fleet::{HUNTS_KEPT, manage};
 
 const READ_AT_ONCE: usize = 8;
 /// For one run's result, from all the machines that may have it.
@@ -45,7 +45,7 @@ pub struct TeamsItems {
 #[derive(Clone, Copy)]
 pub struct Scope {
     pub time: Duration,
-    /// Whether the runs that hunts have kept are listed too.
+    /// Whether the runs that hunts have kept are listed as runs. Otherwise one is listed only in place of a lost hunt.
     pub has_runs_of_hunts: bool,
 }
 
@@ -100,25 +100,32 @@ impl Reader<'_> {
         for claim in &claims {
             items.push(self.under_way(claim, digests.remove(claim.run.as_str())).await);
         }
-        items.extend(manage::list(self.access, self.team, &survey.loans, &digests, &kept).await?);
+        let hunts = manage::list(self.access, self.team, &survey.loans, &digests, &kept).await?;
+        items.extend(hunts.iter().cloned());
 
-        let wanted = |id: &str| {
+        let wanted = |id: &str, time: SystemTime| {
             let id = id.parse().ok().filter(|id| claims.iter().all(|claim| claim.run != *id))?;
-            (self.scope.has_runs_of_hunts || !is_run_of_a_hunt(&id)).then_some(id)
+            (self.scope.has_runs_of_hunts || !is_run_of_a_hunt(&id) || is_orphan(&id, time, &hunts))
+                .then_some(id)
         };
         unarchived.retain(|id, _| !archived.contains_key(id));
-        for (id, entry) in unarchived.into_iter().filter_map(|(id, entry)| Some((wanted(&id)?, entry))) {
+        for (id, entry) in
+            unarchived.into_iter().filter_map(|(id, entry)| Some((wanted(&id, entry.value)?, entry)))
+        {
             let digest = digests.remove(id.as_str());
             items.push(self.unarchived(id, entry.value, digest).await);
         }
         let mut archived =
-            Vec::from_iter(archived.into_iter().filter_map(|(id, it)| Some((wanted(&id)?, it))));
+            Vec::from_iter(archived.into_iter().filter_map(|(id, it)| Some((wanted(&id, it.value.at)?, it))));
         archived.sort_by_key(|(_, entry)| Reverse(entry.created));
         let reads = archived.into_iter().map(|(id, entry): (RunId, _)| {
             let digest = digests.remove(id.as_str());
             self.archived(id, entry.value, digest)
         });
         items.extend(stream::iter(reads).buffered(READ_AT_ONCE).collect::<Vec<_>>().await);
+        if !self.scope.has_runs_of_hunts {
+            items.iter_mut().filter(|item| is_run_of_a_hunt(&item.id)).for_each(Item::stand_for_lost_hunt);
+        }
         Ok(items)
     }
 
@@ -205,6 +212,26 @@ impl Reader<'_> {
         let digest = Digest { attempt: Some(archived.attempt.clone()), ..digest };
         digest.save(&store, id).await;
         Ok(digest)
+    }
+}
+
+/// Whether etcd has lost the hunt that kept this `run` at that `time`. A full list of `hunts` drops its oldest on purpose.
+pub(super) fn is_orphan(run: &RunId, time: SystemTime, hunts: &[Item]) -> bool {
+    let is_outdated = hunts.len() >= HUNTS_KEPT && hunts.iter().all(|hunt| time < hunt.digest.submitted);
+    !is_outdated && hunts.iter().all(|hunt| number_of_run(&hunt.id, run).is_none())
+}
+
+impl Item {
+    /// One run can show that its hunt failed, and never that it passed. It does not say on which engine the hunt was, so it
+    /// joins no plan's row.
+    pub(super) fn stand_for_lost_hunt(&mut self) {
+        let digest = &mut self.digest;
+        let of_plan = digest.plan.take().map(|plan| format!(" of {plan}")).unwrap_or_default();
+        (digest.kind, digest.has_looked) = (Kind::Hunt, false);
+        digest.why = Some(format!("etcd has lost the hunt{of_plan} that kept this run; hunt again"));
+        if digest.failures.is_empty() {
+            (self.outcome, digest.verdict) = (Outcome::Lost, None);
+        }
     }
 }
 

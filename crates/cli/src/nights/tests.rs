@@ -10,7 +10,7 @@ use plan::{Engine, FaultKind};
 use report::nights::{Kind, Nights, Outcome, Series, Status};
 use verdict::{Failure, Verdict};
 
-use super::catalog::{Item, TeamsItems};
+use super::catalog::{Item, TeamsItems, is_orphan};
 use super::{Calendar, Digest, PlaceInBatch, table};
 
 const STALE: &str = "register/stale-read";
@@ -308,4 +308,25 @@ fn a_batch_that_stopped_early_is_no_pass() {
     ] {
         assert_eq!(nights([member(second, runs_to_follow), member(pass(20), 2)]).outcome(), outcome);
     }
+}
+
+#[test]
+fn a_kept_run_is_an_orphan_unless_its_hunt_is_listed_or_older_than_a_full_list() {
+    let hunt = || Item { id: format!("hunt-{}", RunId::random()).parse().unwrap(), ..pass(19) };
+    let (own, others) = (hunt(), Vec::from_iter((0..crate::hunt::fleet::HUNTS_KEPT).map(|_| hunt())));
+    let run = agent::hunting::id_of_run(&own.id, 1).unwrap();
+    let (before, after) = (time("2026-03-18T23:00Z"), time("2026-03-20T23:00Z"));
+    assert!(!is_orphan(&run, after, &[own]) && !is_orphan(&run, before, &others));
+    assert!(is_orphan(&run, before, &others[..1]) && is_orphan(&run, after, &others));
+}
+
+#[test]
+fn a_night_with_a_lost_hunt_has_its_failure_and_never_a_pass() {
+    let beside_a_pass = |mut orphan: Item| {
+        orphan.stand_for_lost_hunt();
+        nights([pass(20), orphan]).outcome()
+    };
+    assert_eq!(beside_a_pass(failing(20, STALE, 1)), Outcome::Verdict(Verdict::Violation));
+    assert_eq!(beside_a_pass(pass(20)), Outcome::Lost);
+    assert_eq!(beside_a_pass(failing(19, STALE, 1)), Outcome::PASS);
 }

@@ -1,5 +1,6 @@
 //! `--against`: what earlier runs found in another build of the store, and how a run compares with that.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
@@ -61,20 +62,39 @@ pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Bu
     Ok(Build { name: name.cloned().flatten().unwrap_or_else(|| wanted.to_owned()), ..build })
 }
 
-/// The sum of the runs with this build's name, as far as they shipped the same files as the latest. A name such as a branch's
-/// passes from build to build. A run that neither passed nor failed shows nothing of its build. One that was compared with its own
-/// name must have passed that gate, or a second try would take its failure for known.
+/// The sum of the runs with this build's name, as far as they are known to be of the same build as the latest. A name such as a
+/// branch's passes from build to build, and only the shipped files or a common batch show that it has not.
 fn of_name(name: &str, plan: &Plan, mut runs: Vec<Digest>) -> Option<Build> {
     runs.retain(|run| {
-        let has_new_failure = run.failures.iter().any(|it| it.known.is_none());
         (run.kind, run.engine, run.build.as_deref()) == (Kind::Run, plan.engine, Some(name))
             && run.plan == Some(hunt::clip(&plan.name))
-            && (run.has_looked || has_new_failure && run.against != run.build)
     });
-    let files = &runs.iter().max_by_key(|run| run.submitted)?.figures.files;
+    let mut commands = BTreeMap::<_, Vec<_>>::new();
+    for (index, run) in runs.iter().enumerate() {
+        commands.entry(run.batch.as_ref().map(|place| &place.id).ok_or(index)).or_default().push(run);
+    }
+    let commands = Vec::from_iter(commands.into_values().map(runs_that_stand));
+    let (last_command, latest) = (commands.iter().enumerate())
+        .flat_map(|(index, runs)| runs.iter().map(move |run| (index, run)))
+        .max_by_key(|(_, run)| run.submitted)?;
+    let files = &latest.figures.files;
+    let same = if files.is_some() { &commands[..] } else { &commands[last_command..=last_command] };
     let mut build = Build { name: name.to_owned(), engine: plan.engine, ..Build::default() };
-    runs.iter().filter(|run| run.figures.files == *files).for_each(|run| build.add_runs(&run.figures));
+    same.iter()
+        .flatten()
+        .filter(|run| run.figures.files == *files)
+        .for_each(|run| build.add_runs(&run.figures));
     Some(build)
+}
+
+/// Those of one command's `runs` that show what their build is like. One that neither passed nor failed does not. A command
+/// that was compared with its own name must have passed that gate, or a second try would take its failure for known.
+fn runs_that_stand(mut runs: Vec<&Digest>) -> Vec<&Digest> {
+    let has_failed_own_gate = runs.iter().any(|run| run.against == run.build && !run.has_looked);
+    runs.retain(|run| {
+        !has_failed_own_gate && (run.has_looked || run.failures.iter().any(|it| it.known.is_none()))
+    });
+    runs
 }
 
 /// Adds the comparison to the `result`, and to its file in `run_dir`.
@@ -92,6 +112,7 @@ mod tests {
     use verdict::{Failure, Verdict};
 
     use super::*;
+    use crate::nights::PlaceInBatch;
 
     #[test]
     fn a_name_stands_for_its_latest_files_and_never_for_a_run_that_failed_against_it() {
@@ -129,5 +150,48 @@ mod tests {
             (2, vec!["a".into(), "b".into()])
         );
         assert!(of_name("v1", &plan, runs).is_none());
+    }
+
+    /// The runs and the signatures of `main`, after runs that shipped nothing. Each has a batch, a failure and a gate, or none.
+    fn main_after(runs: &[(Option<&str>, Option<&str>, Option<&str>)]) -> (u64, Vec<String>) {
+        let text = "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore' }";
+        let overrides = plan::Overrides { build: Some("main".into()), ..Default::default() };
+        let plan = Plan::parse(text, Path::new("plan.toml"), &overrides).unwrap();
+        let digests = (0..).zip(runs).map(|(second, &(batch, signature, against))| {
+            let verdict = Verdict::Violation;
+            let failure = |it: &str| Failure {
+                signature: it.into(),
+                verdict,
+                count: 1,
+                example: "".into(),
+                known: None,
+            };
+            let failures = signature.iter().map(|it| (it.to_string(), 1)).collect();
+            Digest {
+                has_looked: signature.is_none(),
+                against: against.map(Into::into),
+                batch: batch.map(|id| PlaceInBatch { id: id.parse().unwrap(), runs_to_follow: 0 }),
+                failures: signature.map(failure).into_iter().collect(),
+                figures: Build { runs: 1, failures, ..Build::default() },
+                ..Digest::of_submission(&plan, SystemTime::UNIX_EPOCH + Duration::from_secs(second))
+            }
+        });
+        let build = of_name("main", &plan, digests.collect()).unwrap();
+        (build.runs, build.failures.into_keys().collect())
+    }
+
+    #[test]
+    fn runs_that_ship_nothing_are_one_build_only_within_a_batch() {
+        let fixed = (None, Some("fixed"), None);
+        assert_eq!(main_after(&[fixed, (None, None, None)]), (1, vec![]));
+        let batch = [fixed, (Some("b1"), Some("a"), None), (Some("b1"), None, None)];
+        assert_eq!(main_after(&batch), (2, vec!["a".into()]));
+    }
+
+    #[test]
+    fn no_run_of_a_batch_that_failed_against_its_own_name_stands_for_it() {
+        let gate = |signature| (Some("b1"), signature, Some("main"));
+        let runs = [(None, Some("old"), None), gate(Some("regression")), gate(None)];
+        assert_eq!(main_after(&runs), (1, vec!["old".into()]));
     }
 }

@@ -7,7 +7,7 @@ use report::nights::Kind;
 use verdict::Verdict;
 
 use super::{HEARD, LEDGER, SPEC, Spec};
-use crate::nights::{Digest, Setup};
+use crate::nights::Digest;
 
 /// It has a verdict only if the `ledger` is final.
 pub fn of(spec: &Spec, ledger: &Ledger) -> Digest {
@@ -27,7 +27,7 @@ pub fn of(spec: &Spec, ledger: &Ledger) -> Digest {
         build: spec.build.clone(),
         against: settings.against.as_ref().map(|build| build.name.clone()),
         confirms_a_fix: settings.fix.is_some(),
-        setup: Setup { vars: spec.vars.iter().cloned().collect(), ..Setup::default() },
+        setup: spec.setup(),
         verdict: ledger.is_over.then_some(conclusion.verdict),
         why: why.filter(|_| ledger.is_over && conclusion.verdict != Verdict::Pass),
         has_looked: ledger.is_over && conclusion.verdict_of_new_failures == Verdict::Pass,

@@ -31,6 +31,7 @@ use self::spec::Spec;
 use crate::corpus::{Corpus, Lesson};
 
 pub use self::follow::attach;
+pub use self::submit::HUNTS_KEPT;
 pub(super) use self::submit::hunt;
 
 /// etcd takes 1.5 MiB in one request.

@@ -3,7 +3,7 @@
 //! Each run draws the plan's variables afresh, so the spec has the plan's text. No machine can see the user's files, so
 //! it also has all that loading the plan would find there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exit::usage;
 use crate::hunt::Arguments;
+use crate::nights::Setup;
 use crate::version::BUILD;
 
 /// A hunt's cluster shares one machine with its tester.
@@ -33,6 +34,9 @@ pub struct Spec {
     rate: Option<u32>,
     pub vars: Vec<(String, String)>,
     variants: Vec<Variant>,
+    /// In any draw of the variables.
+    #[serde(default)]
+    most_nodes: u16,
     pub settings: Settings,
     pub needs: Needs,
     /// The name of the store's build.
@@ -73,6 +77,7 @@ impl Spec {
             rate,
             vars,
             variants: Vec::new(),
+            most_nodes: 0,
             settings: settings.clone(),
             needs: Needs { build: Some(BUILD.into()), ..Needs::default() },
             build: first.build.clone(),
@@ -151,6 +156,13 @@ impl Spec {
         Bundle::union(self.variants.iter().map(|variant| &variant.bundle))
     }
 
+    /// It has all the models that the variables draw, so that it does not depend on the first seed.
+    pub fn setup(&self) -> Setup {
+        let models = BTreeSet::from_iter(self.variants.iter().map(|variant| variant.model.to_string()));
+        let vars = self.vars.iter().cloned().collect();
+        Setup { model: Vec::from_iter(models).join(", "), nodes: self.most_nodes, vars }
+    }
+
     fn overrides(&self, seed: u64) -> Overrides {
         Overrides {
             seed: Some(seed),
@@ -170,6 +182,7 @@ impl Spec {
                  plan has {nodes}; lower store.nodes, or use `faultline run --fleet`"
             )));
         }
+        self.most_nodes = self.most_nodes.max(nodes as u16);
         if plan.engine.is_real() {
             self.needs.abilities.extend(controller::abilities_needed(plan));
         }
@@ -180,4 +193,25 @@ impl Spec {
 fn written(plan: &Plan) -> Result<String> {
     let shipped = Vec::from_iter(plan.store.ship.iter().chain(&plan.store.start_from));
     Ok(serde_json::to_string(&(shipped, plan.store.images(), plan.workload.model))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_hunts_digest_has_its_model_and_its_nodes() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("plan.toml");
+        std::fs::write(&file, "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }")
+            .unwrap();
+        let command = Arguments::augment_args(clap::Command::new("hunt"));
+        let arguments =
+            Arguments::from_arg_matches(&command.get_matches_from(["hunt", file.to_str().unwrap()])).unwrap();
+        let (spec, _) = Spec::of(&arguments, &arguments.plan.load().unwrap(), &Settings::default()).unwrap();
+        let Setup { model, nodes, .. } = super::super::digest::of(&spec, &Default::default()).setup;
+        assert_eq!((model.as_str(), nodes), ("register", 3));
+    }
 }

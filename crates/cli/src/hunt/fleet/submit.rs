@@ -22,7 +22,7 @@ const MIN_MACHINES: usize = 2;
 /// How long the last runs may need the team's certificate beyond the hunt's time.
 const CERTIFICATE_MARGIN: Duration = Duration::from_secs(3600);
 /// How many of a team's hunts, and of its builds, etcd remembers.
-const HUNTS_KEPT: usize = 200;
+pub const HUNTS_KEPT: usize = 200;
 const BUILDS_KEPT: usize = 1000;
 
 pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Result<Ended> {
