@@ -69,6 +69,8 @@ pub(super) struct Shortfall {
     pub is_of_replacement: bool,
     /// As [`Retrieval::is_unsealed`](super::Retrieval::is_unsealed).
     pub is_unsealed: bool,
+    /// The keepers that did not answer, if another's copy is trimmed. Theirs may be the only one with the run's folders.
+    pub silent_beside_trimmed: Option<String>,
 }
 
 impl Shortfall {
@@ -78,7 +80,12 @@ impl Shortfall {
 
     pub fn describe(mut self) -> Vec<String> {
         if !self.files.is_empty() {
-            self.notes.push(format!("the archive has no good copy of {}", name_files(&self.files)));
+            let (files, are_in_folders) =
+                (name_files(&self.files), !self.files.paths().any(|it| is_at_top(&it)));
+            self.notes.push(match self.silent_beside_trimmed.filter(|_| are_in_folders) {
+                Some(silent) => format!("one copy is trimmed and another lacks {files}; {silent} may have the rest but did not answer"),
+                None => format!("the archive has no good copy of {files}"),
+            });
         }
         self.notes
     }
@@ -133,6 +140,8 @@ impl Archive {
                 .notes
                 .push(format!("this copy is trimmed, and {silent} may have the rest but did not answer"));
         }
+        let has_trimmed = copies.iter().any(|copy| copy.is_trimmed);
+        shortfall.silent_beside_trimmed = (has_trimmed && !silent.is_empty()).then_some(silent);
         Ok(shortfall)
     }
 

@@ -555,3 +555,16 @@ async fn a_run_that_etcd_has_forgotten_is_listed_again_unless_it_is_archived() {
     simulation.control(simulation.machine(0)).await.unwrap();
     assert_eq!(listed_after(began).await, None);
 }
+
+/// A machine that began a copy while the other keeper's was trimmed may have got only part of it.
+#[tokio::test(start_paused = true)]
+async fn a_file_that_a_silent_keeper_may_have_beside_a_trimmed_copy_is_not_called_lost() {
+    let (simulation, archived) = pruned().await;
+    let (archive, third) = (simulation.world.archive(), simulation.machine(2));
+    simulation.world.keeper(&archive, third).restore(Depth::Contents).await.unwrap();
+    fs::remove_file(simulation.copy_on(third, &archived).join("record/frames")).unwrap();
+    simulation.trim(simulation.machine(0), &archived);
+    simulation.set_down(&[simulation.machine(1)]);
+    let missing = simulation.peek().await.0.missing;
+    assert!(matches!(&missing[..], [why] if why.contains("lacks record/frames; m1 may have")), "{missing:?}");
+}
