@@ -69,6 +69,8 @@ pub(super) struct Shortfall {
     pub is_of_replacement: bool,
     /// As [`Retrieval::is_unsealed`](super::Retrieval::is_unsealed).
     pub is_unsealed: bool,
+    /// The keepers that did not answer, if another's copy is trimmed. Theirs may be the only one with the run's folders.
+    pub silent_beside_trimmed: Option<String>,
 }
 
 impl Shortfall {
@@ -78,7 +80,12 @@ impl Shortfall {
 
     pub fn describe(mut self) -> Vec<String> {
         if !self.files.is_empty() {
-            self.notes.push(format!("the archive has no good copy of {}", name_files(&self.files)));
+            let (files, are_in_folders) =
+                (name_files(&self.files), !self.files.paths().any(|it| is_at_top(&it)));
+            self.notes.push(match self.silent_beside_trimmed.filter(|_| are_in_folders) {
+                Some(silent) => format!("one copy is trimmed and another lacks {files}; {silent} may have the rest but did not answer"),
+                None => format!("the archive has no good copy of {files}"),
+            });
         }
         self.notes
     }
@@ -133,6 +140,8 @@ impl Archive {
                 .notes
                 .push(format!("this copy is trimmed, and {silent} may have the rest but did not answer"));
         }
+        let has_trimmed = copies.iter().any(|copy| copy.is_trimmed);
+        shortfall.silent_beside_trimmed = (has_trimmed && !silent.is_empty()).then_some(silent);
         Ok(shortfall)
     }
 
@@ -284,6 +293,17 @@ impl Archive {
 
     /// Returns the files of which no copy is good.
     pub(super) async fn withdraw_all(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Manifest {
+        self.withdraw_each(copies, wanted, to, RelativePath::under).await
+    }
+
+    /// As [`withdraw_all`](Self::withdraw_all), with each file at its `place` in `to`.
+    pub(super) async fn withdraw_each(
+        &self,
+        copies: &[Copy],
+        wanted: &Manifest,
+        to: &Path,
+        place: fn(&RelativePath, &Path) -> std::path::PathBuf,
+    ) -> Manifest {
         let (mut withdrawals, mut is_good) = (FuturesUnordered::new(), vec![false; wanted.len()]);
         for takes_top in [true, false] {
             for (index, (path, hash)) in wanted.iter().enumerate() {
@@ -297,8 +317,9 @@ impl Archive {
                 {
                     is_good[done] = outcome;
                 }
-                withdrawals
-                    .push(async move { (index, self.withdraw(copies, &path, hash, &path.under(to)).await) });
+                withdrawals.push(async move {
+                    (index, self.withdraw(copies, &path, hash, &place(&path, to)).await)
+                });
             }
         }
         while let Some((done, outcome)) = withdrawals.next().await {
