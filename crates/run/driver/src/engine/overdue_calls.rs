@@ -135,6 +135,12 @@ impl Client for DetachableClient {
         }
     }
 
+    fn set_timeout(&mut self, timeout: Duration) {
+        if let Some(client) = &mut self.client {
+            client.set_timeout(timeout);
+        }
+    }
+
     fn revisions(&self) -> Revisions {
         self.client.as_ref().map_or(Revisions::NONE, |client| client.revisions())
     }
