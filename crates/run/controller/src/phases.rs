@@ -152,6 +152,7 @@ impl Run {
                 return Ok(());
             }
             let is_settling = self.reports().is_settling;
+            let is_hopeless = nemesis.invalid_reason.is_some() || nemesis.ignores_holds;
             if !is_settling
                 && nemesis.done
                 && now.0 >= end.0
