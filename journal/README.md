@@ -27,6 +27,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Watches](watches.md) | Every event identifies its update, so nothing is searched |
 | [Locks](locks.md) | Check only what the store controls |
 | [Revisions and weak reads](revisions-and-weak-reads.md) | Rules about pairs of operations, and conditional writes that reveal their order |
+| [What etcd's replies say beyond each key](etcd-replay.md) | Replay the report revision by revision |
 
 ## Time and the record
 
@@ -118,6 +119,10 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Adapters that retry silently](adapter-conformance.md) | A relay that drops a reply once the write has landed |
 | [A report that stays small](report.md) | Draw witnesses and not histories |
 | [Outputs for CI](ci-outputs.md) | Fixed test names; a cancelled run is invalid |
+| [Seven files that disagreed on which time is load](account-of-time.md) | One pure function of the record's events, and suspensions that are logged as they begin |
+| [A busy host that excused every hang](starved-time.md) | Measure what each machine lost, and run the store's limits more slowly for it |
+| [Latency probes that say nothing of the store](latency-sample.md) | Leave a probe out by when it was due, and never by how it fared |
+| [Hunts on a busy host](starved-hunts.md) | Tell a starved run by its record, and make up its time within a bound |
 
 ## Fleets
 
@@ -173,6 +178,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Looking inside a replay](looking-inside-a-replay.md) | The simulator pauses where no task can tell, and a probed byte has a shadow |
 | [A real run that kept no evidence](evidence-of-real-runs.md) | Copy the disks unfrozen between two batches, and unwind stacks from outside |
 | [Store clients as guests](clients-as-guests.md) | A small program serves the built-in adapters, through a protocol that mirrors their traits |
+| [Calls that succeeded and did something else](simulator-against-linux.md) | Emulate what can change a verdict, or end the run and name it |
 
 ## Testing the tester
 

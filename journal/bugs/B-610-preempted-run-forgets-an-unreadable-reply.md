@@ -1,6 +1,6 @@
 # B-610 A hunt forgot the unreadable reply of a run that was preempted
 
-Status: fixed.
+Status: open, in part. The last seconds of a run that was cut off are never checked.
 
 An independent test of the fleet found it. A run got an unreadable reply, and its machine was drained 5 s later. The run counted only as `preempted`, and the hunt passed.
 

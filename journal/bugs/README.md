@@ -566,7 +566,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-607](B-607-hunt-passes-after-a-restore.md) | Fixed | A hunt that had announced a crash passed after a restore of etcd |
 | [B-608 = B-804](B-608-dead-run-loses-its-crash.md) | Fixed | A run that died lost the crash that it had announced |
 | [B-609](B-609-known-failure-stops-a-starved-runs-repeat.md) | Fixed | A starved run was not made again if it had a known failure |
-| [B-610](B-610-preempted-run-forgets-an-unreadable-reply.md) | Fixed | A hunt forgot the unreadable reply of a run that was preempted |
+| [B-610](B-610-preempted-run-forgets-an-unreadable-reply.md) | Open, in part | A hunt forgot the unreadable reply of a run that was preempted |
 | [B-701](B-701-damage-misses-the-named-file.md) | Fixed | A bit flip whose `files` matched nothing damaged another file |
 | [B-702](B-702-event-nodes-exceed-tolerance.md) | Fixed | A step on an event's nodes failed more disks than the store tolerates |
 | [B-703](B-703-crash-point-cuts-the-leaders-power.md) | Fixed | Drawn crash points cut the power of a leader that the plan spared |
@@ -1052,3 +1052,130 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [P-103](P-103-watches-from-old-revisions.md) | Fixed | Every busy agent made etcd scan the fleet's history |
 | [P-104](P-104-search-of-many-queues-takes-minutes.md) | Fixed | The search for messages missing from thousands of queues took 12 minutes |
 | [P-502](P-502-exiting-store-is-an-outsider.md) | Fixed | A store that was exiting was taken for a process outside its node |
+
+## Known at `82336646`, and found since
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [KN-1](KN-1-second-bug-behind-a-known-signature.md) | Open | A second bug with a known signature, circumstances and rate gets through a gate |
+| [KN-26](KN-26-segment-with-one-copy.md) | Fixed | A run went on with one copy of an ended segment |
+| [KN-28](KN-28-both-copies-in-one-directory.md) | Fixed in part | Two keepers that shared a directory kept both copies in it for ever |
+| [KN-29](KN-29-failure-shown-before-it-was-saved.md) | Fixed | A failure was shown before two machines had saved it |
+| [R-105](R-105-one-finding-waives-every-shard.md) | Fixed | One known miss waived the shards' writes in every window |
+| [R-106](R-106-final-read-ended-by-a-suspension.md) | Fixed | A suspension lost each group whose final read was under way |
+| [R-108](R-108-waits-ended-by-a-suspension.md) | Fixed | A key whose wait a suspension had ended could be forgotten with its driver |
+| [R-125](R-125-hold-of-a-stuck-nemesis.md) | Fixed | A hold that could never take effect kept the load from ending |
+| [X-101](X-101-canary-never-comes-back.md) | Fixed | A queue that dropped an unacknowledged message passed |
+| [X-102](X-102-drain-of-a-lost-controller.md) | Fixed | A lost controller's early drain was taken for load |
+| [X-105](X-105-lost-fillers.md) | Fixed | The drain recorded acknowledged messages as unknown, so their loss passed |
+| [X-106](X-106-replaced-checker-forgot-a-loss.md) | Fixed | A replaced checker took a shown loss out of the live view |
+| [X-107](X-107-made-up-load-without-faults.md) | Fixed | The load that made up for a suspension had no faults |
+| [X-108](X-108-excused-failure-announced.md) | Fixed in part | The live view announced a failure that the result withdrew |
+| [X-109](X-109-record-sealed-short.md) | Fixed | A record was sealed short of what its disks had |
+| [X-110](X-110-nemesis-after-the-last-heal.md) | Fixed | A nemesis that took over in the final reads restarted no node |
+| [X-201](X-201-no-settled-reads-after-idle-time.md) | Fixed | Idle stretches used up the time for settled reads and early drains |
+| [X-202](X-202-hung-writes-of-a-node-pass.md) | Fixed | A node whose writes hung after a restart passed |
+| [X-203](X-203-class-refused-between-samples.md) | Fixed | A class of request or a node could be refused for any time between two samples |
+| [X-204](X-204-long-stall-is-no-latency-failure.md) | Fixed | A longer stall got a milder verdict |
+| [X-205](X-205-expected-exit-in-a-first-start.md) | Fixed in part | An expected exit after the crash in a first start was a store failure |
+| [X-206](X-206-adapters-start-counts-as-latency.md) | Fixed | An adapter program's start counted as the store's latency |
+| [X-207](X-207-slow-probes-after-a-heal.md) | Fixed | Slow requests after a heal were dropped, and quick ones counted |
+| [X-208](X-208-rereads-break-the-latency-limit.md) | Fixed | The tester's own rereads made a store miss its latency limit |
+| [X-209](X-209-replica-wrong-in-changing-ways.md) | Fixed | A replica that was wrong in changing ways got no settled read |
+| [X-210](X-210-server-on-its-supervisors-port.md) | Fixed in part | A server's failure was not seen if its supervisor had opened the port |
+| [X-211](X-211-idle-time-paid-for-load.md) | Fixed | Idle time paid for unsent load and for what restores excuse |
+| [X-212](X-212-idle-time-of-a-harmed-segment.md) | Fixed | A harmed segment's idle time was a stall, or else was load |
+| [X-214](X-214-adapter-failure-in-a-first-start.md) | Fixed | An adapter's failure in a first start was the store's |
+| [X-215](X-215-two-failed-suspensions.md) | Fixed | Two suspensions that failed ended all later ones |
+| [X-216](X-216-slew-invents-lost-writes.md) | Fixed | A correct store got a lost write while the tester ran its clock slow |
+| [X-217](X-217-recoveries-side-by-side.md) | Fixed | Recoveries that ran side by side were not timed |
+| [X-218](X-218-sigkill-during-a-stop.md) | Fixed | A store that ended by SIGKILL at a restart passed |
+| [X-219](X-219-failed-first-start-not-recorded.md) | Fixed | A killed run lost the failure of its first start |
+| [X-301](X-301-msync-saves-the-whole-file.md) | Fixed | A simulated `msync` saved the whole file |
+| [X-302](X-302-partition-outlasts-its-heal.md) | Fixed | A simulated partition outlasted its heal |
+| [X-303](X-303-private-mapping.md) | Fixed | A private mapping never showed later writes |
+| [X-304](X-304-page-stored-again.md) | Fixed | A page that was stored again after a failed `msync` was never saved |
+| [X-306](X-306-far-link.md) | Fixed | A far simulated link carried a third of its bandwidth |
+| [X-307](X-307-inherited-port.md) | Fixed | The exit of a server that had inherited its port went unseen |
+| [X-308](X-308-raw-clock.md) | Fixed | A simulated `clock-rate` changed `CLOCK_MONOTONIC_RAW` |
+| [X-309](X-309-hold-of-one-connection.md) | Fixed | A simulated hold of `one-connection` took one in all |
+| [X-310](X-310-rename-between-mounts.md) | Fixed | A simulated `rename` crossed mounts |
+| [X-311](X-311-stack-limit.md) | Fixed | A raised `RLIMIT_STACK` was ignored |
+| [X-312](X-312-interrupted-replay.md) | Fixed | Ctrl-C made `replay` report a difference |
+| [X-314](X-314-sync-in-flight.md) | Fixed | A simulated power loss completed the syncs in flight |
+| [X-315](X-315-robust-mutex.md) | Fixed | A robust mutex's owner died unnoticed |
+| [X-316](X-316-socket-never-fills.md) | Fixed | A simulated socket never filled in a partition |
+| [X-401, X-402](X-401-kafka-drops-slow-replies.md) | Fixed | The Kafka adapter gave up after a third of the timeout |
+| [X-403](X-403-conform-loses-only-four-replies.md) | Fixed | `conform` lost only the first 4 replies to a call |
+| [X-404](X-404-conform-fails-a-strict-fifo-client.md) | Fixed | `conform` failed a correct client of a strict FIFO queue |
+| [X-405](X-405-conform-needs-write.md) | Fixed | `conform` sent `write` although the mix had none |
+| [X-406, Y-203](X-406-session-keeps-a-client-that-owes-a-reply.md) | Fixed | A session kept a client that owed a reply |
+| [X-407](X-407-etcd-members-by-name.md) | Fixed | The etcd adapter found a member only by its address |
+| [X-408](X-408-compact-action-outruns-watches.md) | Fixed in part | etcd's `compact` action discarded updates that no watch had delivered |
+| [X-409](X-409-watch-on-one-killed-node.md) | Fixed | `watch` on one node with only kills could never pass |
+| [X-410](X-410-conform-accepts-a-second-read.md) | Fixed | `conform` approved a client that read again after a damaged reply |
+| [X-501](X-501-revocation-misses-the-key-in-use.md) | Fixed | Revoking a certificate left the key in use working |
+| [X-502](X-502-baseline-mixes-two-hunts.md) | Fixed | A baseline took its episodes from one hunt and its failures from another |
+| [X-503](X-503-corpus-replays-beyond-the-hold.md) | Fixed | A corpus replayed a fault for longer than the plan allowed |
+| [X-504](X-504-fix-confirmed-on-another-engine.md) | Fixed | A fix was confirmed on another engine than the one that measured its failure |
+| [X-507](X-507-saved-disks-and-the-clock.md) | Fixed | A simulation from saved disks turned the clock back |
+| [X-508](X-508-scripted-gate-owes-no-episodes.md) | Fixed | A gate of a plan with only scripts needed no episode |
+| [X-509](X-509-starved-runs-raise-a-rate.md) | Fixed | Starved runs made a known failure look more frequent |
+| [X-510](X-510-drained-machine-spoils-a-hunt.md) | Fixed | The documented upgrade made a hunt incomplete |
+| [X-511](X-511-unfinished-hunt-becomes-the-baseline.md) | Fixed | A cancelled or invalid gate became its own baseline |
+| [X-701](X-701-changed-build.md) | Fixed | A simulated run used a changed build with no warning |
+| [X-702](X-702-known-failure-hides-a-reason.md) | Fixed | A gate failed for a reason that its known failure hid |
+| [X-704](X-704-payload-in-a-signature.md) | Fixed | A crash that quoted a stored value had a new signature in most runs |
+| [X-706](X-706-empty-folders.md) | Fixed | The real engine dropped a shipped folder's empty folders |
+| [X-801](X-801-dead-store-on-a-busy-host.md) | Fixed | A dead store was never blamed on a busy host |
+| [X-802](X-802-starved-load-not-made-up.md) | Fixed in part | Load and faults that a busy host spoiled were not made up |
+| [X-803](X-803-hosts-problem-as-a-reason.md) | Fixed | A host's problem was a reason by itself, and hid the real one |
+| [X-804](X-804-cgroup-of-a-killed-init.md) | Fixed | The cgroup of a killed init outlived its run |
+| [X-811](X-811-late-recovery-costs-the-night.md) | Fixed in part | One late recovery on a starved machine cost the night |
+| [X-813](X-813-excuse-for-the-rest-of-the-night.md) | Fixed | Shortages of CPU time excused a whole night |
+| [X-901](X-901-interrupted-log-taken-as-whole.md) | Fixed | The log of an interrupted Jepsen run was taken as whole |
+| [X-902](X-902-missing-poll-result-read-as-empty.md) | Fixed | A Kafka poll with no result was read as empty |
+| [X-903](X-903-etcd-timed-out-put-has-any-revision.md) | Fixed | In etcd's report, a put that timed out could have any revision |
+| [X-904](X-904-etcd-deletes-an-absent-key.md) | Fixed | In etcd's report, an absent key could be deleted |
+| [X-905](X-905-etcd-past-revision-called-future.md) | Fixed | In etcd's report, a past revision could be refused as a future one |
+| [X-906](X-906-nil-in-a-reply-called-malformed.md) | Fixed | A store's `nil` inside a reply made a Jepsen file malformed |
+| [X-907](X-907-nil-batch-refused.md) | Fixed | A Kafka poll with `nil` for a key's messages was refused |
+| [X-908](X-908-nemesis-value-of-several-lines.md) | Fixed | A `history.txt` was refused if the nemesis's value had several lines |
+| [X-909](X-909-log-without-operations-gets-wrong-advice.md) | Fixed | A Jepsen log with no operation was told to add Faultline's header |
+| [X-956](X-956-sendfile-copies.md) | Fixed | A simulated `sendfile` copied at the call |
+| [X-958](X-958-million-mappings.md) | Fixed | A simulation could make only 2^20 shared mappings |
+| [X-959](X-959-smaller-differences.md) | Fixed | Six smaller differences from Linux |
+| [X-960](X-960-o-dsync-saves-the-whole-file.md) | Fixed | A write with `O_DSYNC` saved the whole file, on both engines |
+| [X-961](X-961-o-direct-alignment.md) | Fixed | `O_DIRECT` needed no alignment, on both engines |
+| [Y-101, Y-106, Y-108](Y-101-idle-stretch-cut-in-two.md) | Fixed | A script's idle stretch was outside the account of time |
+| [Y-102](Y-102-slow-crash-loop-is-invalid.md) | Open | A node that never repairs itself is only `invalid` if each start is slow |
+| [Y-103](Y-103-drain-buries-a-slow-store.md) | Fixed | The FIFO drain's own timeouts excused a lost message |
+| [Y-104, Y-105](Y-105-tester-buries-a-slow-store.md) | Open | The tester's own requests bury a slow store, which is then blamed |
+| [Y-107](Y-107-recovery-timed-from-the-scripts-end.md) | Open | A recovery is timed from the end of its script, and not from the heal |
+| [Y-109](Y-109-program-lacks-the-final-timeout.md) | Fixed | An adapter program never got the final reads' longer timeout |
+| [Y-201](Y-201-data-frame-that-takes-from-its-trailer.md) | Fixed | An etcd DATA frame that was slightly too long looked like a timeout |
+| [Y-202](Y-202-java-asynchronous-reset.md) | Fixed | The Java library called a reset of an asynchronous channel unreadable |
+| [Y-204](Y-204-sleeping-adapter-is-not-measured.md) | Fixed | An adapter that slept passed if its measurement ended early |
+| [Y-205](Y-205-host-ends-an-adapter.md) | Fixed in part | The host's end of an adapter program could cost a run its verdict |
+| [Y-206](Y-206-command-that-gives-none.md) | Fixed | An action whose probe gave `none` was confirmed with no probe |
+| [Y-207](Y-207-stopped-adapter-lengthens-a-recovery.md) | Open | An adapter that the host has stopped lengthens the store's recovery |
+| [Y-208](Y-208-none-and-typos-in-templates.md) | Fixed | `none`, flags and misspelt names became wrong arguments |
+| [Y-301](Y-301-fixed-bug-stayed-known.md) | Fixed | A fixed bug stayed known to `run --against` |
+| [Y-302](Y-302-archive-dropped-hidden-files.md) | Fixed | The archive left out shipped files whose names begin with a dot |
+| [Y-303](Y-303-archive-never-repaired-an-escaped-name.md) | Fixed | A keeper never repaired a file whose name is escaped |
+| [Y-304](Y-304-cancelled-run-replaced-its-base.md) | Fixed | A cancelled run replaced the build that it was compared with |
+| [Y-305](Y-305-cancelled-simulations-raised-a-rate.md) | Fixed | Cancelled simulations raised a known failure's rate |
+| [Y-306](Y-306-cancelled-simulation-renamed-a-known-loss.md) | Fixed | A cancelled simulation gave a known loss a new signature |
+| [Y-307](Y-307-another-models-hunt-made-a-failure-gone.md) | Fixed | A hunt of another model made a failure `gone` |
+| [Y-308](Y-308-report-passed-after-etcd-lost-a-hunt.md) | Fixed in part | `fleet report` passed a night whose failed hunt etcd had lost |
+| [Y-309](Y-309-fleet-gate-owed-too-many-episodes.md) | Fixed | A fleet's gate with fewer jobs owed too many episodes |
+| [Y-310](Y-310-measure-needed-the-checkouts-files.md) | Fixed | `shrink --measure` needed files that it does not run |
+| [Y-401](Y-401-gate-lost-with-etcd.md) | Fixed | A run's gate was lost with etcd, and its changed failures passed as known |
+| [Y-501, Y-503, Y-504](Y-501-helper-taken-for-a-worker.md) | Fixed | The watch of workers took a helper for one, and missed two failures |
+| [Y-502](Y-502-worker-with-one-connection.md) | Open | A worker that accepts one connection as it starts is not watched |
+| [Y-505 to Y-508](Y-506-fillers-held-back-by-a-partition.md) | Fixed | The drain's new rules blamed two correct queues, and its window was wrong both ways |
+| [Y-601](Y-601-made-up-load-waives-min-rate.md) | Fixed | Load that was made up on a busy host waived `min_rate` |
+| [Y-602](Y-602-another-nodes-wait-explains-a-hang.md) | Open | Another node's wait for a processor can explain a hang |
+| [Y-603](Y-603-extension-dilutes-latency.md) | Fixed | A longer load diluted a missed latency objective |
+| [Y-604](Y-604-starved-objective-is-not-tried-again.md) | Open | A starved miss of `objectives.recovery` is not tried again |
+| [Silent keeper](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |

@@ -1,6 +1,6 @@
 # X-802 Load and faults that a busy host spoiled were not made up
 
-Status: partly fixed. With three runs at once on four cores, of which a neighbour took 55%, `as_root_a_recorder_that_nobody_can_reach_loses_nothing` still left 79% of its load unsent and was `invalid`. That was not traced. One of the bounds on the extension probably ended it.
+Status: fixed in part. With three runs at once on four cores, of which a neighbour took 55%, `as_root_a_recorder_that_nobody_can_reach_loses_nothing` still left 79% of its load unsent and was `invalid`. That was not traced. One of the bounds on the extension probably ended it.
 
 - **Found by** CI, and an independent tester with a neighbour that took 55% of each core.
 - **How it showed.** A correct store was `invalid`, with 66% of its load unsent, or with a crash point that no node reached in its 300 ms.

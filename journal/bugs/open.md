@@ -1,8 +1,37 @@
-# Suspected bugs that have no test yet
+# Open bugs that have no file of their own
 
 Status: open.
 
-These come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
+## What was open at `f0c9fcdc`
+
+That commit had five known wrong passes and one false blame.
+
+| Bug | Now |
+| --- | --- |
+| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md), a FIFO queue with no spare left | Open. Besides new queues, one thing is untried: where a delivery needs an acknowledgement, a dequeue that never sent one can reorder a message, but can't explain its loss |
+| [J-9](J-9-damaged-length-looks-like-a-stall.md), a length that is too great | Open for adapter programs |
+| [P-800](P-800-refused-commits-spread-over-topics.md), under three refused commits | Fixed |
+| [P-801](P-801-interrupted-settled-reads.md), settled reads that lose their driver or controller | Fixed |
+| [Y-401](Y-401-gate-lost-with-etcd.md), `fleet attach --allow-known` after etcd is rebuilt | Fixed |
+| [L-4](L-4-unemulated-file-after-a-fault.md), a file that is optional at first and needed later | Open |
+
+## Reproduced
+
+Independent testers showed these at `82336646`, and no fix has been tried.
+
+| Id | What happens |
+| --- | --- |
+| X-103 | An early drain gives a message up, the store then delivers it, and the run is killed. `check` lists a lost write (`verdict/src/rules/restored.rs`). |
+| X-104 | A run withdrew its violations for a kill by the host. If the nemesis's event stream is later cut short, `check` lists them. |
+| X-213 | A store that is ready but read-only after a crash in its first start is `invalid`, and not a store failure. |
+| X-601, X-603, X-607 | A store that fails on thousands of keys takes 5 to 6 GiB in each role, and there is no result. `check` and the verifier bound their rounds by counts, and not by bytes. |
+| X-602, X-604 | A duplicate on a long FIFO queue is only `unknown`. A few very slow requests make the live check of a hot register fall behind for good. |
+| X-605, X-606 | A violation that was announced and withdrawn is missing from the result, and some losses are not counted as losses. |
+| X-812, X-814 to X-817 | In 90 minutes at full size: the final reads took 14 minutes and the drain gave up after 12, the pace of faults fell to a fifth unreported, the controller grew by 1.5 MiB a minute, and three runs kept a core of etcd busy. The drain and the limits have changed since, and were not run at that size again. |
+
+## Suspected
+
+The rest come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
 
 ## A correct store blamed
 
@@ -57,6 +86,15 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 Independent testers had no time for these.
 
+- On four overloaded cores, `nats-log.toml` with seed 85 got a `store-failure`, "stream k7-2: no leader yet", after a power loss. It passed at a lower rate. That may be a false blame by the slowed limits.
+- With over 90% of the CPU time taken, a built-in adapter did not judge a stale reply that came 0.5 s after its timeout, and that run passed (`as_root_a_built_in_adapter_reads_a_stale_value_after_the_timeout`, once).
+- On two starved cores an agent was unreachable for 100 s, and one undisturbed run was `incomplete` for want of recorders. A correct store that needs 2 s of CPU time within a limit of 3 s was `invalid` in 3 of 3.
+- A store that spins in 32 processes on one starved core is only `invalid`. By reading, children that nobody waits for count as neighbours, so a store could starve itself.
+- A script with more `follower` roles than there are followers killed the leader and passed, once.
+- `faultline-verify` says that `result.json` miscounts when every recorder has died. A queue that allows one unacknowledged delivery at a time was `invalid`.
+- With `--seeds`, a gate may record the seeds in which a worse bug could not be proved, so that its retry passes.
+- In simulation, `sendfile` to a pipe still copies, and `objectives.recovery` leaves out computing time. On the FUSE disk, `msync` also saves the file's other writes.
+- A check's `settle` and `max_staleness` run by true time while the tester slews a node's clock.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
 - In `bench/shrink-simulated`, `b04`, `b05`, `h08` and `rename-before-sync` had not finished after 340 s. The hunt, the shrink or a confirmation may overrun its limit.
@@ -65,7 +103,6 @@ Independent testers had no time for these.
 - One Kafka broker with the default replication of its internal topics is never ready.
 - A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
-- Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
 - A correct `watch` store that returns one revision a poll was `invalid` once.
 - Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.

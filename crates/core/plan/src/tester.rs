@@ -97,7 +97,7 @@ pub struct Tester {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub final_reads_timeout: Duration,
-    /// The most that the load is extended to make up for incidents.
+    /// The most that the load is extended to make up for incidents and for a starved machine.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub max_extension: Duration,

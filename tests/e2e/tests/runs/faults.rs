@@ -28,6 +28,7 @@ fn assert_unconfirmed(outcome: &Outcome, kind: &str, evidence: &str) {
     let retries =
         outcome.result.earlier_attempts().filter(|attempt| !attempt.why.ends_with(Attempt::STARVED));
     assert_eq!(retries.count(), 3);
+    assert!(outcome.result.earlier_attempts().count() <= 3 + 12, "too many attempts were called starved");
 }
 
 #[test]
