@@ -3,7 +3,6 @@
 //! Nothing here is committed. A successor reads the account from the run's events, and logs again the pauses that it saw
 //! as a standby, in case the leader was lost before it could.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,22 +15,11 @@ use results::event_log::{IncidentKind, LoggedEvent, RunEvent};
 use results::incidents::Incident;
 use tokio::time::{Instant, timeout};
 
+use crate::known_account::KnownAccount;
 use crate::run::Run;
 
 /// How long after a role answers again its heartbeat may be seen.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The account, by the events that this controller has read or logged.
-#[derive(Default)]
-pub(crate) struct KnownAccount {
-    account: Arc<Account>,
-    events: Vec<LoggedEvent>,
-    /// The same events, as the record holds them.
-    seen: HashSet<Vec<u8>>,
-    /// How many of the log's events, of any kind, [`Run::read_account`] has had.
-    read: usize,
-    logged_pauses: usize,
-}
 
 impl Run {
     /// The account so far, apart from an incident that has not ended.

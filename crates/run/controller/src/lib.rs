@@ -31,6 +31,8 @@ mod false_starts;
 mod final_reads;
 mod first_start;
 mod idle;
+mod known_account;
+mod known_starvation;
 mod last_retries;
 mod machine_polls;
 mod machines;

@@ -18,7 +18,8 @@ use tracing::{info, warn};
 use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
-use crate::account::KnownAccount;
+use crate::known_account::KnownAccount;
+use crate::known_starvation::KnownStarvation;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
@@ -196,7 +197,7 @@ pub(crate) struct Run {
     reports: Mutex<Reports>,
     /// Notified each time that the roles have been polled for the status.
     pub polled: Notify,
-    pub starvation: Mutex<crate::starvation::KnownStarvation>,
+    pub starvation: Mutex<KnownStarvation>,
     pub known_account: Mutex<KnownAccount>,
     /// Held by the one task that may suspend or resume the load.
     pub suspending: tokio::sync::Mutex<()>,

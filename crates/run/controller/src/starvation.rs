@@ -4,86 +4,34 @@
 //! favours the store. Spells are short while a limit may be running out, and otherwise grow with the run. Nothing here is
 //! committed: a successor asks the agents again for what the record lacks.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use agent::Place;
 use anyhow::Result;
-use coordination::{MachineName, RoleKind};
+use coordination::RoleKind;
 use futures::future::join_all;
 use history::{Interval, Time};
 use plan::Engine;
 use results::Phase;
 use results::event_log::{HealthEvent, RunEvent};
 use results::spans::later;
-use results::starvation::{LimitClock, News, Spell};
+use results::starvation::Spell;
 use sandbox::health::{CpuReport, StarvedSample};
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
+use crate::known_starvation::{LONGEST_SPELL, SILENCE};
 use crate::run::Run;
 
 /// While a limit may be running out, a spell lasts for at most the limit divided by this.
 const SPELLS_A_LIMIT: u32 = 16;
 /// At other times it lasts for at most the load so far divided by this. So six hours have about 900 for each machine.
 const SPELLS_A_LOAD: u32 = 60;
-const LONGEST_SPELL: Duration = Duration::from_secs(30);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(220);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const NEWS_INTERVAL: Duration = Duration::from_millis(100);
-/// A role or a machine that has been silent for so long is not waited for.
-const SILENCE: Duration = Duration::from_secs(10);
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// What this controller knows of the machines' starvation.
-#[derive(Default)]
-pub(crate) struct KnownStarvation {
-    /// It includes the spells that have not ended.
-    pub clock: LimitClock,
-    machines: BTreeMap<MachineName, Spells>,
-    /// The logged spells that a role may not have heard of.
-    recent: Vec<Spell>,
-    is_nemesis_waiting: bool,
-}
-
-/// Joins the samples of one machine.
-#[derive(Default)]
-struct Spells {
-    samples: u64,
-    open: Option<Spell>,
-    /// When the machine was last measured, and up to when its spells were in the record then.
-    measured: Option<(Time, Time)>,
-}
-
-impl Spells {
-    /// Returns the spells that have ended by the time up to which the machine has been `measured`.
-    fn add(&mut self, samples: impl Iterator<Item = Spell>, measured: Time, longest: Duration) -> Vec<Spell> {
-        let mut ended = Vec::new();
-        for sample in samples {
-            ended.extend(self.open.take_if(|open| sample.during.until.since(open.during.from) > longest));
-            let open = self.open.get_or_insert(Spell { store_delay: Duration::ZERO, ..sample });
-            open.store_delay += sample.store_delay;
-            open.during.until = later(open.during.until, sample.during.until);
-            open.share_percent = open.share_percent.min(sample.share_percent);
-            open.latest_wakeup = open.latest_wakeup.max(sample.latest_wakeup);
-        }
-        ended.extend(self.open.take_if(|open| measured.since(open.during.from) >= longest));
-        ended
-    }
-}
-
-impl KnownStarvation {
-    /// `None` if no machine has been measured lately.
-    fn news(&mut self, now: Time) -> Option<News> {
-        self.recent.retain(|spell| now.since(spell.during.until) < SILENCE + LONGEST_SPELL);
-        let measured = self.machines.values().filter_map(|machine| machine.measured);
-        let known = measured.filter(|(at, _)| now.since(*at) < SILENCE).map(|(_, known)| known);
-        let open = self.machines.values().filter_map(|machine| machine.open);
-        let spells = self.recent.iter().copied().chain(open).collect();
-        Some(News { spells, known_until: known.min_by_key(|time| time.0)? })
-    }
-}
 
 impl Run {
     pub(crate) async fn watch_starvation(&self) -> Infallible {
@@ -211,40 +159,5 @@ impl Run {
             );
             self.starvation.lock().is_nemesis_waiting = replies.iter().any(|(_, is_waiting)| *is_waiting);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-
-    fn sample(second: u32, share_percent: u8) -> Spell {
-        let during = Interval { from: Time(0) + SECOND * second, until: Time(0) + SECOND * (second + 1) };
-        Spell { during, share_percent, latest_wakeup: Duration::ZERO, store_delay: Duration::ZERO }
-    }
-
-    /// The spells of a machine that is polled once a second, and is starved in the seconds for which `share` gives one.
-    fn spells(seconds: u32, share: impl Fn(u32) -> Option<u8>) -> Vec<Spell> {
-        let mut machine = Spells::default();
-        let poll = |second| {
-            let starved = share(second).map(|share| sample(second, share));
-            machine.add(starved.into_iter(), sample(second, 0).during.until, LONGEST_SPELL)
-        };
-        (0..seconds).flat_map(poll).collect()
-    }
-
-    #[test]
-    fn a_night_has_few_spells_and_each_is_as_bad_as_its_worst_sample() {
-        let night = spells(6 * 3600, |second| Some(if second == 40 { 10 } else { 60 + (second % 2) as u8 }));
-        assert_eq!(night.len(), 720);
-        assert_eq!(Vec::from_iter(night[..3].iter().map(|spell| spell.share_percent)), [60, 10, 60]);
-    }
-
-    #[test]
-    fn the_hundredth_brief_shortage_is_as_brief_as_the_first() {
-        let brief = spells(6000, |second| (second % 60 == 0).then_some(50));
-        assert_eq!(brief, Vec::from_iter((0..100).map(|minute| sample(60 * minute, 50))));
     }
 }

@@ -38,7 +38,6 @@ mod episode {
     mod harm;
     mod held_checks;
     mod incidents;
-    pub mod late_recoveries;
     pub mod load_end;
     pub mod node_event;
     mod readiness;

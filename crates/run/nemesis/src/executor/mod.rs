@@ -1,6 +1,7 @@
 //! The state that a nemesis's steps and recoveries share: the cluster, the running episodes, and what watches the nodes.
 
 pub(crate) mod events;
+mod late_recoveries;
 pub(crate) mod node_commands;
 mod operations;
 mod relay_lags;
@@ -26,6 +27,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::late_recoveries::LateRecoveries;
 pub(crate) use self::operations::Stopped;
 pub use self::operations::stop_timeout;
 use self::relay_lags::RelayLags;
@@ -51,7 +53,7 @@ use crate::windows::Windows;
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
-    pub late_recoveries: crate::episode::late_recoveries::LateRecoveries,
+    pub late_recoveries: LateRecoveries,
     pub relay_lags: RelayLags,
     pub starvation: starvation::HeardStarvation,
     pub traffic: Traffic,

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use results::event_log::{LoadEvent, RunEvent};
 use results::spans::length;
 
-use crate::executor::Executor;
+use super::Executor;
 
 /// A store that is late this often in a row needs a calmer host.
 const MAX_REPEATS_IN_A_ROW: u32 = 4;
