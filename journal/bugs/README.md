@@ -1178,4 +1178,5 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [Y-602](Y-602-another-nodes-wait-explains-a-hang.md) | Open | Another node's wait for a processor can explain a hang |
 | [Y-603](Y-603-extension-dilutes-latency.md) | Fixed | A longer load diluted a missed latency objective |
 | [Y-604](Y-604-starved-objective-is-not-tried-again.md) | Open | A starved miss of `objectives.recovery` is not tried again |
+| [Y-701](Y-701-final-reads-of-a-failing-store-never-end.md) | Fixed | On a busy host, the final reads of a store that mostly times out took minutes |
 | [Silent keeper](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |

@@ -133,6 +133,15 @@ impl WorkerPool {
         self.worker_context.limit_clock.clone()
     }
 
+    /// The clock for a node's silence in the final reads. An [`Unrecovered`](crate::Unrecovered) store has already had its
+    /// slowed limit. If it still answers now and then, a longer silence would hardly ever come.
+    pub fn silence_clock(&self) -> Arc<LimitClock> {
+        match self.worker_context.is_unrecovered.load(Ordering::Relaxed) {
+            true => Arc::default(),
+            false => self.limit_clock(),
+        }
+    }
+
     pub fn scoreboard(&self) -> &Scoreboard {
         &self.scoreboard
     }

@@ -186,7 +186,7 @@ impl Workload for Values {
         silent: BTreeSet<NodeId>,
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let SingleKey { settings, worker_pool, .. } = &mut self.0;
-        let (timeout, clock) = (worker_pool.final_reads_timeout(&settings.plan), worker_pool.limit_clock());
+        let (timeout, clock) = (worker_pool.final_reads_timeout(&settings.plan), worker_pool.silence_clock());
         let mut reads =
             FinalReads::new(keys, silent, timeout, clock, &settings.plan, worker_pool.survey().await);
         worker_pool.run(&mut reads).await?;

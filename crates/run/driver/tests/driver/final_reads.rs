@@ -1,8 +1,11 @@
 //! The final reads must ask every node, and may take nothing on trust that a node has not shown.
 
+use std::time::Duration;
+
 use adapters::{Key, Request, Response};
-use driver::{Drain, Drained, Stop};
-use history::{Model, NodeId, Outcome, Reply, transaction, weak_reads};
+use driver::{Drain, Drained, Starved, Stop, Unrecovered};
+use history::{Interval, Model, NodeId, Outcome, Reply, Time, transaction, weak_reads};
+use results::starvation::{News, Spell};
 
 use crate::rig::Rig;
 use crate::{assert_legal, read_finally};
@@ -109,6 +112,26 @@ async fn the_final_reads_slow_down_for_a_node_that_they_overload() {
     assert_eq!(rig.ask(read_finally(0..600)).await, [].into());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_starved_hosts_silent_node_is_awaited_for_longer_unless_the_store_has_failed_to_recover() {
+    for (is_unrecovered, seconds) in [(false, 12..15), (true, 3..6)] {
+        let rig = Rig::start("timeout = '100ms'").await;
+        rig.load_until(|progress| progress.counts.ok > 20).await;
+        rig.ask(Stop::default()).await;
+        let during = Interval { from: Time(0), until: Time(i64::MAX / 2) };
+        let spell =
+            Spell { during, share_percent: 50, latest_wakeup: Duration::ZERO, store_delay: Duration::ZERO };
+        rig.ask(Starved(News { spells: vec![spell], known_until: during.until })).await;
+        if is_unrecovered {
+            rig.ask(Unrecovered).await;
+        }
+        rig.store.state().frozen = Some(NodeId(2));
+        let began = tokio::time::Instant::now();
+        assert_eq!(rig.ask(read_finally(0..20)).await, [NodeId(2)].into());
+        assert!(seconds.contains(&began.elapsed().as_secs()), "{is_unrecovered}: {:?}", began.elapsed());
+    }
+}
+
 /// A read that began again at each refusal would need ten successes in a row.
 #[tokio::test(start_paused = true)]
 async fn a_groups_final_read_outlasts_frequent_refusals() {
@@ -122,7 +145,7 @@ async fn a_groups_final_read_outlasts_frequent_refusals() {
 async fn a_node_that_is_slower_than_the_loads_timeout_gets_its_final_reads() {
     let rig = Rig::with_tester(", final_reads_timeout = '30s'", "timeout = '100ms'").await;
     rig.start_recorders().await;
-    let delay = |node| std::time::Duration::from_millis(if node == NodeId(2) { 300 } else { 1 });
+    let delay = |node| Duration::from_millis(if node == NodeId(2) { 300 } else { 1 });
     rig.store.state().delay = Some(Box::new(delay));
     assert_eq!(rig.ask(read_finally(0..200)).await, [].into());
     assert!(rig.record().await.iter().all(|timed| timed.op.is_ok()));
@@ -142,11 +165,11 @@ async fn final_reads_that_are_all_refused_are_sent_no_faster_than_the_load() {
 async fn a_long_audit_queue_is_emptied_while_the_other_queues_are_swept() {
     let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 8\naudit_queues = 3000").await;
     (0..100u8).for_each(|number| rig.store.insert((Key(1), vec![number].into())));
-    rig.store.state().delay = Some(Box::new(|_| std::time::Duration::from_millis(2)));
+    rig.store.state().delay = Some(Box::new(|_| Duration::from_millis(2)));
     let drain = rig.ask(Drain { keys: (1..=3000).collect(), ..Drain::default() });
     let requests_until_empty = async {
         while !rig.store.messages().is_empty() {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
         rig.store.state().requests
     };

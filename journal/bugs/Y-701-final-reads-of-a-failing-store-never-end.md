@@ -1,0 +1,9 @@
+# Y-701 On a busy host, the final reads of a store that mostly times out took minutes
+
+Status: fixed.
+
+- **Found by** `as_root_a_store_that_is_slow_for_every_key_is_not_blamed_for_one`, which had no verdict after 240 s. The fix of [X-801](X-801-dead-store-on-a-busy-host.md) caused it.
+- **Cause.** The final reads give up on a store that has not recovered after 5 s without an answer. This one answered a tenth of its reads, at four reads a second, so such a silence follows one answer in eight. Starvation stretched it to 12 s or more, which follows under one in 150.
+- **Fix.** Such a store has already had its slowed `ready.heal`, so that silence is measured by the ordinary clock.
+- **Test.** `a_starved_hosts_silent_node_is_awaited_for_longer_unless_the_store_has_failed_to_recover` in `driver`.
+- **Not checked.** The drain and the group models' final reads still use the slowed clock for such a store.
