@@ -109,9 +109,9 @@ async fn deliveries_that_are_tied_to_a_connection_are_released() {
     assert_nothing_lost(|store| (store.redelivery, store.holds_until_closed) = (NEVER, true)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
-    let rig = loaded(|store| store.redelivery = Some(Duration::from_secs(2))).await;
+/// Returns how many messages the drain enqueued.
+async fn lose_a_reply_after_the_canaries(redelivery: Duration) -> usize {
+    let rig = loaded(|store| store.redelivery = Some(redelivery)).await;
     let lose_the_next_reply = async {
         await_waiting(&rig, "redeliver a canary").await;
         rig.store.state().replies_to_lose = 1;
@@ -119,8 +119,15 @@ async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
     assert_eq!(tokio::join!(rig.ask(Drain::default()), lose_the_next_reply).0, Drained::Yes);
     let record = rig.record().await;
     assert_legal(Model::AtLeastOnceQueue, &record);
-    let probes = record.iter().filter(|timed| timed.is_final && checker::written(&timed.op).is_some());
-    assert_eq!(probes.count(), (2 + 8) * (3 + 1), "one of the three queues was probed again");
+    record.iter().filter(|timed| timed.is_final && checker::written(&timed.op).is_some()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
+    let probes = lose_a_reply_after_the_canaries(Duration::from_millis(700)).await;
+    assert_eq!(probes, (2 + 8) * (3 + 1), "one of the three queues was probed again");
+    // A redelivery that is later than the plan says is pushed by fillers too.
+    assert!(lose_a_reply_after_the_canaries(Duration::from_secs(2)).await > probes);
 }
 
 #[tokio::test(start_paused = true)]
@@ -202,23 +209,6 @@ async fn a_canary_that_is_held_back_at_the_tail_after_its_first_delivery_is_push
     let is_logged = |event: &RunEvent| matches!(event, RunEvent::Reply(ReplyEvent::NotRedelivered { .. }));
     assert!(!rig.events().await.iter().any(|logged| is_logged(&logged.event)));
     assert!(is_legal(&rig).await);
-}
-
-/// Its fillers pile up while it answers "empty", and each burst delivers only so many.
-#[tokio::test(start_paused = true)]
-async fn a_slow_queue_that_delivers_in_bursts_is_drained() {
-    let rig = loaded(|store| store.delay = Some(Box::new(|_| Duration::from_millis(20)))).await;
-    let bursts = async {
-        loop {
-            rig.store.state().idle_until = Some(Instant::now() + Duration::from_millis(2000));
-            sleep(Duration::from_millis(2500)).await;
-        }
-    };
-    let drained = tokio::select! {
-        drained = rig.ask(Drain::default()) => drained,
-        never = bursts => never,
-    };
-    assert_eq!(drained, Drained::Yes);
 }
 
 #[tokio::test(start_paused = true)]

@@ -284,3 +284,21 @@ impl Source for Sweep<'_> {
             || self.limit.has_run_out(self.deliveries.last_progress.max(self.last_empty), now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filler_is_progress_only_once_no_more_of_its_kind_can_follow() {
+        let text = "store = { nodes = 1, port = 1, command = ['none'], adapter.kind = 'refstore' }
+            workload.model = 'at-least-once-queue'";
+        let plan = Plan::parse(text, "test.toml".as_ref(), &Default::default()).unwrap();
+        let mut deliveries = Deliveries::new(&plan);
+        (1..=2).for_each(|value| deliveries.expect_filler(value));
+        assert!(!deliveries.add(Key(0), 1, Instant::now()));
+        deliveries.close_fillers();
+        assert!(deliveries.add(Key(0), 2, Instant::now()));
+        assert_eq!(deliveries.of_the_load(), 0);
+    }
+}

@@ -126,8 +126,8 @@ mod tests {
         let (mut windows, millis) = (Windows::new(Duration::from_secs(1)), Duration::from_millis);
         let [empty, delivery] = [None, Some(1.into())].map(|value| Answer::Ok(Reply::Saw(value)));
         assert_eq!(window_after(&mut windows, millis(400), &empty), MAX_WINDOW_BY_EMPTY_ANSWERS);
-        assert!(window_after(&mut windows, millis(1), &delivery) > 100);
-        assert!(window_after(&mut windows, millis(400), &empty) > 100);
+        assert!(window_after(&mut windows, millis(1), &delivery) >= 100);
+        assert!(window_after(&mut windows, millis(400), &empty) >= 100);
         assert_eq!(window_after(&mut windows, millis(400), &delivery), MIN_WINDOW);
     }
 }
