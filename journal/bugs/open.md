@@ -90,7 +90,6 @@ Independent testers had no time for these.
 - With over 90% of the CPU time taken, a built-in adapter did not judge a stale reply that came 0.5 s after its timeout, and that run passed (`as_root_a_built_in_adapter_reads_a_stale_value_after_the_timeout`, once).
 - On two starved cores an agent was unreachable for 100 s, and one undisturbed run was `incomplete` for want of recorders. A correct store that needs 2 s of CPU time within a limit of 3 s was `invalid` in 3 of 3.
 - A store that spins in 32 processes on one starved core is only `invalid`. By reading, children that nobody waits for count as neighbours, so a store could starve itself.
-- A drain asks for its probes about once a second. In a simulation, a correct queue that delivered only in every other half second was missed each time, and was not drained.
 - A script with more `follower` roles than there are followers killed the leader and passed, once.
 - `faultline-verify` says that `result.json` miscounts when every recorder has died. A queue that allows one unacknowledged delivery at a time was `invalid`.
 - With `--seeds`, a gate may record the seeds in which a worse bug could not be proved, so that its retry passes.
