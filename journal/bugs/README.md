@@ -1179,4 +1179,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [Y-603](Y-603-extension-dilutes-latency.md) | Fixed | A longer load diluted a missed latency objective |
 | [Y-604](Y-604-starved-objective-is-not-tried-again.md) | Open | A starved miss of `objectives.recovery` is not tried again |
 | [Y-701](Y-701-final-reads-of-a-failing-store-never-end.md) | Fixed | On a busy host, the final reads of a store that mostly times out took minutes |
+| [Y-702](Y-702-drain-misses-short-bursts.md) | Open | A drain can miss a queue that delivers only in short bursts |
+| [Y-703](Y-703-broken-fault-was-repeated-for-starvation.md) | Fixed | On a busy host, a fault that could never work was tried 16 times |
 | [Silent keeper](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |

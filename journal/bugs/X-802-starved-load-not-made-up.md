@@ -7,4 +7,4 @@ Status: fixed in part. With three runs at once on four cores, of which a neighbo
 - **Cause.** Unsent load was made up only for the tester's own shortfall, and by a quarter at most. A misfire had three retries in the same bad spell, and a fault that was not reached had none.
 - **Fix.** The controller logs the load that was unsent in starved time, and puts the end off for that. An episode that misfired in starved time, or a required one that was not reached, is repeated with no retry used. Both come out of `tester.max_extension`. The bounds are in [the account of the load's time](../account-of-time.md).
 - **Test.** `a_host_that_is_never_calm_sends_the_whole_load` and its neighbours in the controller's simulation, and `a_fault_that_misfires_in_starved_time_uses_no_retry` and its neighbours in the nemesis's tests.
-- **Cost.** A starved run is longer, and one with a fault that can never work makes 16 attempts in place of 4. Four tests that expect unsent load to be `invalid` now set `max_extension` to 0.
+- **Cost.** A starved run is longer, and one with a fault that is never reached makes 13 attempts in place of 1. Four tests that expect unsent load to be `invalid` now set `max_extension` to 0.

@@ -1,6 +1,7 @@
 //! Repeats an episode that misfired while a machine was starved, without using one of its turn's retries.
 //!
 //! A short fault may be over before a starved store has done anything, and a starved nemesis is late with its steps.
+//! Starvation does not explain a fault that a probe saw fail, so that has only the usual retries.
 
 use std::sync::atomic::Ordering;
 
@@ -25,7 +26,8 @@ impl Executor {
         past: &ScheduleState<'_>,
     ) {
         let is_unreached = episode.was_unreached() && must_be_reached(&self.plan, episode, turn);
-        let may_repeat = past.starved_attempts(episode) < MAX_STARVED_ATTEMPTS
+        let may_repeat = !episode.faults.iter().any(was_refuted)
+            && past.starved_attempts(episode) < MAX_STARVED_ATTEMPTS
             && !self.is_extension_spent.load(Ordering::Relaxed);
         if !(may_repeat && (episode.needs_retry() || is_unreached)) {
             return;
@@ -39,6 +41,10 @@ impl Executor {
             self.windows.log_event(during, RunEvent::Load(LoadEvent::Repeated));
         }
     }
+}
+
+fn was_refuted(fault: &Injection) -> bool {
+    !fault.not_reached && fault.probes().iter().any(|(_, seen)| seen.is_some_and(|seen| !seen.confirmed))
 }
 
 /// `kinds = "all"` leaves out what the store never reaches.

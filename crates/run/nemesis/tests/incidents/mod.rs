@@ -163,34 +163,44 @@ async fn starved_nemesis(run: &Run) -> RunningNemesis {
     run.start(nemesis)
 }
 
+const SLOW_DISK: &str = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
+
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
-    let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
-    run.model.facts().ignores = Some(Action::Pause);
+    let run = Run::new(&script("", SLOW_DISK)).await;
+    run.model.facts().diskless = [NodeId(0)].into();
     let nemesis = starved_nemesis(&run).await;
-    run.until_journalled(|journal| journal.retries().count() >= 6).await;
-    run.model.facts().ignores = None;
+    run.until_journalled(|journal| journal.episodes.iter().filter(|it| it.was_starved).count() >= 6).await;
+    run.model.facts().diskless.clear();
     run.assert_valid(&run.run_to_end(nemesis).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fault_that_never_works_is_given_up_on_a_host_that_is_never_calm() {
+async fn a_fault_that_is_never_reached_is_given_up_on_a_host_that_is_never_calm() {
     for (is_extension_spent, starved_attempts) in [(false, 12), (true, 0)] {
-        let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
-        run.model.facts().ignores = Some(Action::Pause);
+        let mut run = Run::new(&script("", SLOW_DISK)).await;
+        run.model.facts().diskless = [NodeId(0)].into();
         run.load.is_extension_spent = is_extension_spent;
         let journal = run.run_to_end(starved_nemesis(&run).await).await;
-        run.assert_invalid(&journal, "pause of n1 was not confirmed");
+        run.assert_invalid(&journal, "never reached");
         let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
-        assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 4));
+        assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 1));
     }
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fault_that_a_probe_saw_fail_has_only_its_retries_on_a_host_that_is_never_calm() {
+    let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    run.model.facts().ignores = Some(Action::Pause);
+    let journal = run.run_to_end(starved_nemesis(&run).await).await;
+    run.assert_invalid(&journal, "pause of n1 was not confirmed");
+    assert_eq!(Vec::from_iter(journal.episodes.iter().map(|episode| episode.was_starved)), [false; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fault_that_was_not_reached_is_repeated_although_the_starvation_is_reported_only_afterwards() {
-    let slow = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
     for is_starved in [true, false] {
-        let run = Run::new(&script("", slow)).await;
+        let run = Run::new(&script("", SLOW_DISK)).await;
         run.model.facts().diskless = [NodeId(0)].into();
         let nemesis = run.start_nemesis().await;
         nemesis.nemesis.hear_of_starvation(News { spells: Vec::new(), known_until: Time(0) });
