@@ -6,4 +6,5 @@ Status: fixed.
 - **Cause.** The final reads give up on a store that has not recovered after 5 s without an answer. This one answered a tenth of its reads, at four reads a second, so such a silence follows one answer in eight. Starvation stretched it to 12 s or more, which follows under one in 150.
 - **Fix.** Such a store has already had its slowed `ready.heal`, so that silence is measured by the ordinary clock.
 - **Test.** `a_starved_hosts_silent_node_is_awaited_for_longer_unless_the_store_has_failed_to_recover` in `driver`.
+- **Cost.** A starved node of such a store is given up sooner, so a loss on it may go unreported. The run does not pass.
 - **Not checked.** The drain and the group models' final reads still use the slowed clock for such a store.

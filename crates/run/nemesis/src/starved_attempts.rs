@@ -1,7 +1,7 @@
 //! Repeats an episode that misfired while a machine was starved, without using one of its turn's retries.
 //!
 //! A short fault may be over before a starved store has done anything, and a starved nemesis is late with its steps.
-//! Starvation does not explain a fault that a probe saw fail, so that has only the usual retries.
+//! Starvation seldom explains a fault that a probe saw fail, so that has only the usual retries.
 
 use std::sync::atomic::Ordering;
 

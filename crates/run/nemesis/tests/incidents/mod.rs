@@ -166,7 +166,7 @@ async fn starved_nemesis(run: &Run) -> RunningNemesis {
 const SLOW_DISK: &str = r#"{ at = "0s", until = "200ms", fault.slow-disk = { nodes = "n1", by = "1s" } }"#;
 
 #[tokio::test(start_paused = true)]
-async fn a_fault_that_misfires_in_starved_time_uses_no_retry() {
+async fn a_fault_that_is_not_reached_in_starved_time_is_repeated_until_it_is() {
     let run = Run::new(&script("", SLOW_DISK)).await;
     run.model.facts().diskless = [NodeId(0)].into();
     let nemesis = starved_nemesis(&run).await;
@@ -185,6 +185,19 @@ async fn a_fault_that_is_never_reached_is_given_up_on_a_host_that_is_never_calm(
         run.assert_invalid(&journal, "never reached");
         let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
         assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_misses_the_load_keeps_its_retries_on_a_host_that_is_never_calm() {
+    for (is_extension_spent, starved_attempts) in [(false, 12), (true, 0)] {
+        let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+        run.report.outstanding.clear();
+        run.load.is_extension_spent = is_extension_spent;
+        let journal = run.run_to_end(starved_nemesis(&run).await).await;
+        run.assert_invalid(&journal, "no request overlapped");
+        let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
+        assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 4));
     }
 }
 
