@@ -42,7 +42,7 @@ So a run can be `invalid` for unsent load on a starved host before `tester.max_e
 
 ## Faults
 
-An episode that misfired in starved time is journalled as retried, with `was_starved`, and uses no retry. So is a required one that the store did not reach. One that a probe saw fail is [not](bugs/Y-703-broken-fault-was-repeated-for-starvation.md). A turn gets at most 12 such attempts:
+An episode that misfired in starved time is journalled as retried, with `was_starved`, and uses no retry. So is a required one that the store did not reach. One that a probe saw fail is [not](bugs/Y-703-broken-fault-was-repeated-for-starvation.md). A turn gets at most 12 such attempts, or 4 if it has retries as well:
 a fault that can never work would otherwise take all 30 minutes to be reported on a host that is never calm.
 
 ## What it costs

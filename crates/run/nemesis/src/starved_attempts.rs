@@ -16,6 +16,8 @@ use crate::schedule_state::ScheduleState;
 /// A fault that misfires this often in a row would do so on a calm host too. Without a limit, a run that can never pass
 /// would take all of `tester.max_extension` to say so.
 const MAX_STARVED_ATTEMPTS: u32 = 12;
+/// The same for a misfire that has the usual retries as well.
+const MAX_STARVED_RETRIES: u32 = 4;
 
 impl Executor {
     /// Marks an `episode` of that `turn` which is about to end, if it is to be repeated for starvation.
@@ -26,8 +28,11 @@ impl Executor {
         past: &ScheduleState<'_>,
     ) {
         let is_unreached = episode.was_unreached() && must_be_reached(&self.plan, episode, turn);
-        let may_repeat = !episode.faults.iter().any(was_refuted)
-            && past.starved_attempts(episode) < MAX_STARVED_ATTEMPTS
+        let most = if episode.needs_retry() { MAX_STARVED_RETRIES } else { MAX_STARVED_ATTEMPTS };
+        // A store that has crashed has its verdict, which no repeat can change.
+        let may_repeat = self.failures.summary().count == 0
+            && !episode.faults.iter().any(was_refuted)
+            && past.starved_attempts(episode) < most
             && !self.is_extension_spent.load(Ordering::Relaxed);
         if !(may_repeat && (episode.needs_retry() || is_unreached)) {
             return;

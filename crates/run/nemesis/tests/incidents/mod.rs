@@ -190,7 +190,7 @@ async fn a_fault_that_is_never_reached_is_given_up_on_a_host_that_is_never_calm(
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misses_the_load_keeps_its_retries_on_a_host_that_is_never_calm() {
-    for (is_extension_spent, starved_attempts) in [(false, 12), (true, 0)] {
+    for (is_extension_spent, starved_attempts) in [(false, 4), (true, 0)] {
         let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
         run.report.outstanding.clear();
         run.load.is_extension_spent = is_extension_spent;
@@ -199,6 +199,18 @@ async fn a_fault_that_misses_the_load_keeps_its_retries_on_a_host_that_is_never_
         let starved = journal.episodes.iter().filter(|episode| episode.was_starved).count();
         assert_eq!((starved, journal.episodes.len()), (starved_attempts, starved_attempts + 4));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_repeated_for_starvation_once_the_store_has_crashed() {
+    let run = Run::new(&script("", SLOW_DISK)).await;
+    run.model.facts().diskless = [NodeId(0)].into();
+    let nemesis = starved_nemesis(&run).await;
+    run.until_journalled(|journal| journal.episodes.iter().any(|it| it.was_starved)).await;
+    run.model.facts().exit(NodeId(1), ExitStatus::Signal("SIGSEGV".into()));
+    let journal = run.run_to_end(nemesis).await;
+    assert_eq!(failures(&journal).len(), 1);
+    assert!(journal.episodes.len() <= 3, "{}", journal.episodes.len());
 }
 
 #[tokio::test(start_paused = true)]
