@@ -47,6 +47,7 @@ struct Window {
     in_flight: u32,
     /// `None` until a read has had no answer.
     size: Option<f64>,
+    has_answered: bool,
 }
 
 impl Window {
@@ -61,6 +62,7 @@ impl Window {
             Answer::Failed => self.size,
         };
         self.in_flight -= 1;
+        self.has_answered |= matches!(answer, Answer::Ok(_));
     }
 }
 
@@ -166,11 +168,12 @@ impl Source for FinalReads {
         } else {
             reading.unasked.push_back(node);
             reading.has_failed = true;
-            if self
-                .unanswered_since
-                .get(&node)
-                .is_some_and(|&since| self.limit_clock.has_run_out(self.timeout, since, now))
-            {
+            // A node that answers now and then would hardly ever be silent for a slowed limit.
+            let has_run_out = |&since: &Instant| match self.windows[&node].has_answered {
+                true => now - since > self.timeout,
+                false => self.limit_clock.has_run_out(self.timeout, since, now),
+            };
+            if self.unanswered_since.get(&node).is_some_and(has_run_out) {
                 self.silent.insert(node);
             }
         }
