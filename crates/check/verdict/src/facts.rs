@@ -17,7 +17,7 @@ use crate::attribution::{Answer, Timeline};
 use crate::availability::Spans;
 use crate::migration::Version;
 use crate::segments::EarlierSegment;
-use crate::{Hosts, Reason, SimulationFacts, Violation};
+use crate::{Hosts, Reason, SimulationFacts, Violation, Withdrawals};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
 const MAX_LISTED_EXITS: usize = 1000;
@@ -83,6 +83,8 @@ pub struct Facts {
     /// The kinds of those violations after which the controller looked at the nodes and their hosts, and found no excuse.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unexcused: BTreeSet<Anomaly>,
+    #[serde(default, skip_serializing_if = "Withdrawals::is_empty")]
+    pub withdrawals: Withdrawals,
     /// The recovery limits that the store was seen to miss while the run went on, up to a limit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<results::StoreFailure>,
@@ -186,12 +188,17 @@ impl Facts {
     pub(crate) fn first_confirmed(&self, violations: &[Violation]) -> Option<Time> {
         let first = self.first_violation?;
         let mut drains = self.drained_at.iter().filter(|(_, began)| began.0 <= first.0).peekable();
-        let still_stands = |(key, began): (&u64, &Time)| {
-            let was_owed = |op: &serde_json::Value| op["end"].as_i64().is_some_and(|end| end <= began.0);
-            let mut losses = violations.iter().filter(|found| found.kind == Anomaly::LostWrite);
-            losses.any(|loss| loss.key == record::key_name(*key) && loss.witness.iter().any(was_owed))
-        };
+        let still_stands = |(&key, _)| violations.iter().any(|found| self.is_loss_at_early_drain(found, key));
         (drains.peek().is_none() || drains.any(still_stands)).then_some(first)
+    }
+
+    /// Whether the `violation` is the loss of a message that the early drain of that queue looked for.
+    pub(crate) fn is_loss_at_early_drain(&self, violation: &Violation, key: u64) -> bool {
+        let Some(began) = self.drained_at.get(&key) else { return false };
+        let was_owed = |op: &serde_json::Value| op["end"].as_i64().is_some_and(|end| end <= began.0);
+        violation.kind == Anomaly::LostWrite
+            && violation.key == record::key_name(key)
+            && violation.witness.iter().any(was_owed)
     }
 
     /// The unplanned events, with the first exits that something accounts for, in order of time.
@@ -253,6 +260,7 @@ impl Facts {
             drivers: Vec::new(),
             confirmed: Vec::new(),
             unexcused: BTreeSet::new(),
+            withdrawals: Withdrawals::default(),
             missed: Vec::new(),
             failed_first_start: None,
             clocks_are_suspect: false,

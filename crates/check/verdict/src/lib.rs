@@ -35,6 +35,7 @@ pub mod segments;
 mod signatures;
 mod simulation;
 mod store_failures;
+mod withdrawals;
 
 pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
@@ -68,6 +69,7 @@ pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
 pub use signatures::{Against, Failure, Gone};
 pub use simulation::SimulationFacts;
 pub use store_failures::unrecovered_nodes;
+pub use withdrawals::Withdrawals;
 
 /// The file in a result's folder that holds the [`RunVerdict`], with the other figures of the check or run.
 pub const RESULT_FILE: &str = "result.json";

@@ -135,6 +135,7 @@ impl Run {
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
         let mut facts = self.last_facts(&facts).await?;
+        facts.withdrawals = verdict::Withdrawals::of(&facts, &analysis);
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
         if !result.failures_to_attach().is_empty() || !result.run_verdict.violations().is_empty() {
             self.gather_failed_nodes(result.failures_to_attach()).await;

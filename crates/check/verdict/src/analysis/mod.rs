@@ -5,6 +5,7 @@ mod questions;
 mod series;
 mod service;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use history::{Counts, Model, Op, Time};
@@ -98,7 +99,10 @@ pub struct Analysis {
     /// Those of the [unrecorded values](crate::unrecorded_values) that no operation sent to where they were read. `None`
     /// unless they have been looked for in a whole record, which no share does.
     #[serde(skip)]
-    pub never_sent: Option<std::collections::BTreeSet<record::UnrecordedValue>>,
+    pub never_sent: Option<BTreeSet<record::UnrecordedValue>>,
+    /// Those of [`Questions::drained_at`] that have since delivered every message which was acknowledged before that drain.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub delivered_late: BTreeSet<u64>,
     /// How many keys lack a final read.
     pub unread: u64,
     pub writes: Writes,
@@ -153,6 +157,7 @@ impl Analysis {
             coverage: Coverage::default(),
             service: ServiceAnswers::default(),
             never_sent: None,
+            delivered_late: BTreeSet::new(),
             unread: 0,
             writes: Writes::default(),
             tolerated_anomalies: ToleratedAnomalies::default(),
@@ -182,6 +187,7 @@ impl Analysis {
         }
         self.coverage.merge(other.coverage);
         self.service.merge(other.service);
+        self.delivered_late.extend(other.delivered_late);
         self.unread += other.unread;
         self.writes += other.writes;
         self.tolerated_anomalies += other.tolerated_anomalies;

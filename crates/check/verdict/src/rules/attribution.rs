@@ -12,6 +12,7 @@ use results::{StoreFailure, StoreFailureKind};
 use crate::attribution::{Answer, Effect, Excuse, Timeline};
 use crate::rules::restored::holds_under_any_clock;
 use crate::rules::{clients, hidden_messages};
+use crate::withdrawals::first_loss;
 use crate::{ClockReport, Facts, Tally, Violation, known};
 
 /// The violations and failures that are the store's own.
@@ -92,11 +93,8 @@ impl Attribution {
     /// One witness from before the first such excuse proves the store wrong, and then all violations are reported. A known
     /// violation proves nothing of any other kind.
     fn allow_for_lost_data(&mut self, facts: &Facts, excuses: &[Excuse]) {
-        let losses = excuses.iter().filter(|excuse| excuse.effects.contains(&Effect::DataLoss));
-        let Some(Excuse { during, why, .. }) = losses.min_by_key(|excuse| excuse.during.from.0) else {
-            return;
-        };
-        let (all, is_early) = (self.tally.violations(), |at: Time| at.0 < during.from.0);
+        let Some((from, why)) = &first_loss(facts, excuses) else { return };
+        let (all, is_early) = (self.tally.violations(), |at: Time| at.0 < from.0);
         let early =
             all.iter().filter(|it| last_observation(it, facts.plan.workload.model).is_some_and(is_early));
         let earlier =
@@ -145,8 +143,7 @@ impl Attribution {
 /// The kinds of the `confirmed` violations that no event or host's problem in `facts` can excuse. The answer is final if the
 /// nodes and their hosts were looked at after the violations were confirmed.
 pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
-    let losses = facts.timeline().excuses().into_iter().filter(|it| it.effects.contains(&Effect::DataLoss));
-    let first_loss = losses.map(|excuse| excuse.during.from.0).min();
+    let first_loss = first_loss(facts, &facts.timeline().excuses()).map(|(from, _)| from.0);
     let is_unexcused = |violation: &&Violation| {
         let seen = last_observation(violation, facts.plan.workload.model);
         let seen = seen.or_else(|| facts.first_confirmed(&facts.confirmed));

@@ -67,7 +67,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
     let Restored { doubts, unexamined, note: of_restored } =
-        Restored::add_to(&mut tally, facts, &clock, manifest, gaps.is_empty());
+        Restored::add_to(&mut tally, facts, &clock, manifest, &analysis.delivered_late, gaps.is_empty());
     let Availability { mut missed, inconclusive, tried_again } = availability(facts, &analysis.service);
     if !gaps.is_empty() {
         // Beyond the prefix, the journal may lack the fault that explains a wait.
@@ -135,7 +135,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     result.only_lacks_coverage = result.run_verdict.has_only_shortfalls();
     let of_hosts = listed(survived.iter().map(|(_, problem)| format!("During the run, {problem}.")))
         .chain(starvation::note(facts))
-        .chain(listed(tried_again.into_iter().chain(checks.tried_again)))
+        .chain(listed(tried_again.into_iter().chain(objectives.tried_again).chain(checks.tried_again)))
         .chain(note);
     notes(facts, &result)
         .into_iter()

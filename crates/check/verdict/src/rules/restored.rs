@@ -21,19 +21,23 @@ pub(crate) struct Restored {
 }
 
 impl Restored {
-    /// `is_whole` says that `tally` counts every key of the run.
+    /// `is_whole` says that `tally` counts every key of the run. `delivered_late` is as in the analysis.
     pub fn add_to(
         tally: &mut Tally,
         facts: &Facts,
         clock: &ClockReport,
         manifest: Option<&Manifest>,
+        delivered_late: &BTreeSet<u64>,
         is_whole: bool,
     ) -> Restored {
         let before = tally.keys().violated;
         let trusts_clocks =
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
-        let certain =
-            facts.confirmed.iter().filter(|violation| trusts_clocks || holds_under_any_clock(violation));
+        let delivered_late = delivered_late | &facts.withdrawals.delivered_late;
+        let is_refuted =
+            |found: &Violation| delivered_late.iter().any(|&key| facts.is_loss_at_early_drain(found, key));
+        let standing = facts.confirmed.iter().filter(|violation| !is_refuted(violation));
+        let certain = standing.filter(|violation| trusts_clocks || holds_under_any_clock(violation));
         let mut unexamined = BTreeSet::new();
         if may_lack_excuses(facts, manifest) {
             let is_proved = |kind: &Anomaly| {

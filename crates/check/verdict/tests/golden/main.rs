@@ -163,6 +163,51 @@ fn a_kept_violation_needs_a_look_at_its_nodes_and_their_hosts() {
     assert_eq!(kept.map(violations), [1; 3]);
 }
 
+/// How many violations are listed once the record is lost, but for the sight of these queues' late deliveries.
+fn violations_without_the_record(facts: &verdict::Facts, delivered_late: &[u64]) -> usize {
+    let mut analysis =
+        verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(facts));
+    analysis.delivered_late.extend(delivered_late);
+    verdict::conclude(facts, None, &analysis).run_verdict.violations().len()
+}
+
+#[test]
+fn a_message_that_came_after_an_early_drain_is_not_lost_with_the_record() {
+    let facts = |enqueued: &str| {
+        let script = format!(
+            "0..30 load; facts checked = '@31'; facts drained_at = {{ 0 = '@5' }}; \
+             facts confirmed = [{{ key = 'k0', kind = 'lost-write', explanation = '', witness = [{{ start = '@1', end = '{enqueued}' }}] }}]"
+        );
+        Run::of(script.split("; ")).facts
+    };
+    let mut early = facts("@2");
+    assert_eq!([&[][..], &[1], &[0]].map(|keys| violations_without_the_record(&early, keys)), [1, 1, 0]);
+    assert_eq!(
+        violations_without_the_record(&facts("@9"), &[0]),
+        1,
+        "the drain did not look for that message"
+    );
+    early.withdrawals.delivered_late.insert(0);
+    assert_eq!(violations_without_the_record(&early, &[]), 0);
+}
+
+#[test]
+fn a_finished_run_keeps_the_excuse_of_a_violation_although_its_events_are_lost() {
+    let violations = |seen: &str| {
+        let script = format!(
+            "0..30 load; facts checked = '@31'; 20 exit n2 137 outside_signal = 'seen'; \
+             facts confirmed = [{{ key = 'k', kind = 'stale-read', explanation = '', witness = [{{ start = '@1', end = '{seen}' }}] }}]"
+        );
+        let mut facts = Run::of(script.split("; ")).facts;
+        let nothing =
+            verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
+        facts.withdrawals = verdict::Withdrawals::of(&facts, &nothing);
+        // The saved facts have no events.
+        violations_without_the_record(&serde_json::from_value(serde_json::json!(facts)).unwrap(), &[])
+    };
+    assert_eq!(["@10", "@25"].map(violations), [1, 0]);
+}
+
 #[test]
 fn a_harm_begins_at_the_hosts_kill_and_not_at_an_earlier_stop_of_unknown_cause() {
     let script = "0..30 load; 4 exit n1 137; 22 exit n2 137 outside_signal = 'seen'";

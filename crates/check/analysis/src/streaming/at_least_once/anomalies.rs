@@ -88,6 +88,11 @@ impl Anomalies {
         self.waiting.keys().copied()
     }
 
+    /// Whether the queue has yet to deliver a message that was acknowledged before that `time`.
+    pub fn owes_from_before(&self, key: u64, time: i64) -> bool {
+        self.queues.get(&key).and_then(|queue| queue.waiting.first()).is_some_and(|(ended, _)| *ended < time)
+    }
+
     fn keep(&mut self, key: u64, queue: Queue) {
         self.unsettled.extend((!queue.open.is_empty()).then_some(key));
         self.queues.extend((!queue.open.is_empty() || !queue.waiting.is_empty()).then_some((key, queue)));

@@ -104,6 +104,11 @@ impl<W: Write> QueueShard<W> {
             let drained_at = questions.drained_at.get(&key);
             is_whole && (questions.drained || drained_at.is_some_and(|drain| acknowledged.0 < drain.0))
         };
+        let has_delivered = |(&key, drain): (&u64, &Time)| {
+            let has_seen_it = self.watermark > drain.exact() && self.ledger.operations(key) > 0;
+            (has_seen_it && !self.anomalies.owes_from_before(key, nanos(drain.exact()))).then_some(key)
+        };
+        analysis.delivered_late = questions.drained_at.iter().filter_map(has_delivered).collect();
         // A pass needs this count to agree with the verifier's.
         let undelivered = self.anomalies.undelivered().filter(|_| is_whole && questions.drained);
         let lacking = FxHashSet::from_iter(undelivered.map(|(key, _)| key));

@@ -191,3 +191,21 @@ fn a_resumed_check_knows_the_queues_and_suspects_only_messages_since_its_checkpo
     queues.sort_unstable();
     assert_eq!(queues, [3, KEY]);
 }
+
+/// A drain that began at 15 did not find the message, which a dequeue at 30 gets.
+#[test]
+fn a_record_with_a_gap_shows_a_late_delivery_only_if_it_reaches_that_far() {
+    let ok = |reply: Reply| move |end| Outcome::Ok { end, reply };
+    let ops = [
+        op(0, Call::Dequeue, ok(Reply::Saw(None))),
+        op(1, Call::Enqueue(Value::Int(1)), ok(Reply::Done)),
+        op(3, Call::Dequeue, ok(Reply::Saw(Some(Value::Int(1))))),
+    ];
+    let questions = Questions { drained_at: [(KEY, Time(15))].into(), ..Questions::default() };
+    let is_shown = |until: i64| {
+        let (mut shard, read) = (shard(), ops.iter().filter(|op| op.start.0 < until));
+        advance(&mut shard, &Vec::from_iter(read.map(|op| timed(KEY, op.clone()))), Time(until).exact());
+        shard.conclude(&questions).unwrap().0.delivered_late.contains(&KEY)
+    };
+    assert_eq!([5, 25, 40].map(is_shown), [false, false, true]);
+}
