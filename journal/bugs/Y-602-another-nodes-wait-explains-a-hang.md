@@ -1,9 +1,12 @@
 # Y-602 Another node's wait for a processor can explain a hang
 
-Status: open.
+Status: fixed if other nodes served meanwhile. Open if none did, or the late node has background work itself.
 
 - **Found by** an independent tester of the fix of [X-811](X-811-late-recovery-costs-the-night.md), which caused it.
 - **How it shows.** On a busy host, n3 sleeps for 15 s at its first restart, against a limit of 12 s, while n1 has three busy background processes. The episode is repeated, and the run passes with a note. Without the background work it is `invalid`.
 - **Cause.** A machine reports one sum of the time for which its nodes' and adapters' threads waited for a processor (`sandbox/src/health/cpu_time.rs`). The verdict takes that off any node's silence (`verdict/src/availability/limit.rs`).
-- **Why the fix of X-811 stays.** Without it, two of three long runs of a correct store on shared machines were `invalid`. This case needs a busy host, a hang that ends by itself within the slowed limit, and a repeat with no hang.
-- **What to try.** Measure the waits for each node, and let a node's silence be explained only by its own. A black box can't rule out that n3 waited for n1, so that would make some correct runs `invalid` again.
+- **Fix.** An agent also measures each node's own waits, and the controller logs them as `NodesDelayed`. A node that was late while the others served, or whose own final read was late, is forgiven only its own delay (`verdict/src/availability/node_delays.rs`). A late readiness is held against each node that served nothing within the limit. The nemesis still repeats by the machine's sum, which can only waste a repeat.
+- **Tests.** Five cases in the golden `availability/late_recoveries.txt`, and `a_nodes_delay_is_logged_once_and_is_not_spread_over_calm_time`.
+- **Cost.** A correct node that is late because it waited for a starved leader now makes the run `invalid`. A starved machine logs twice as many events.
+- **Still open.** If the whole store is silent, any node's wait explains that, since all may have been waiting for it. And the waits of a node's background threads explain the sleep of its main thread. A black box can't tell either from a correct store on a starved host. The only sound rule is to forgive nothing, which undoes [X-811](X-811-late-recovery-costs-the-night.md): two of three long runs of a correct store on shared machines were then `invalid`.
+  The test is `known_bug_y_602_another_nodes_wait_does_not_explain_the_silence_of_the_whole_store`.

@@ -140,9 +140,10 @@ impl Run {
         Err(self.early_exit().await.map_or_else(|| anyhow!(NotCrashed), |exit| anyhow!(NotUp(exit))))
     }
 
-    /// Whether the last of a node's `exits` came after a crash, and is one that the plan expects at any time.
+    /// Whether the last of a node's `exits` came after a crash, and is one that the plan expects then.
     pub(crate) fn follows_first_crash_as_expected(&self, exits: &[Exit]) -> bool {
-        let is_expected = |exit| attribution::is_expected(&self.run_spec.plan, exit, &Default::default());
+        let plan = &self.run_spec.plan;
+        let is_expected = |exit| attribution::is_expected(plan, exit, &attribution::first_start_kinds(plan));
         !self.state().first_crashes.is_empty() && exits.last().is_some_and(is_expected)
     }
 

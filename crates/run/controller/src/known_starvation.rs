@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coordination::MachineName;
-use history::Time;
+use history::{Interval, NodeId, Time};
 use results::spans::later;
 use results::starvation::{LimitClock, News, Spell};
 
@@ -30,9 +30,31 @@ pub(crate) struct Spells {
     pub open: Option<Spell>,
     /// When the machine was last measured, and up to when its spells were in the record then.
     pub measured: Option<(Time, Time)>,
+    /// Up to when the nodes' delays are accounted for, and their totals then.
+    node_delays: Option<(Time, NodeDelays)>,
 }
 
+type NodeDelays = Vec<(NodeId, Duration)>;
+
 impl Spells {
+    /// Takes the nodes' `totals` up to the time that is `measured`. If a spell `has_ended`, returns what they have grown by
+    /// since the last one ended or the machine was calm.
+    pub fn add_node_delays(
+        &mut self,
+        totals: NodeDelays,
+        measured: Time,
+        has_ended: bool,
+    ) -> Option<(Interval, NodeDelays)> {
+        let (from, old) = self.node_delays.get_or_insert_with(|| (measured, totals.clone()));
+        let before = |node| old.iter().find(|(known, _)| *known == node).map_or(Duration::ZERO, |it| it.1);
+        let grown = totals.iter().map(|&(node, total)| (node, total.saturating_sub(before(node)))).collect();
+        let during = Interval { from: *from, until: later(*from, measured) };
+        if has_ended || self.open.is_none() {
+            self.node_delays = Some((during.until, totals));
+        }
+        has_ended.then_some((during, grown))
+    }
+
     /// Returns the spells that have ended by the time up to which the machine has been `measured`.
     pub fn add(
         &mut self,
@@ -68,11 +90,21 @@ impl KnownStarvation {
 
 #[cfg(test)]
 mod tests {
-    use history::Interval;
-
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_nodes_delay_is_logged_once_and_is_not_spread_over_calm_time() {
+        let (mut spells, at) = (Spells::default(), |second: u32| Time(0) + SECOND * second);
+        let mut add = |second, total: u32, has_ended| {
+            let logged = spells.add_node_delays(vec![(NodeId(0), SECOND * total)], at(second), has_ended);
+            logged.map(|(during, delays)| (during.from, during.until, delays[0].1))
+        };
+        assert_eq!([add(1, 7, false), add(50, 7, false)], [None; 2]);
+        assert_eq!(add(53, 9, true), Some((at(50), at(53), SECOND * 2)));
+        assert_eq!(add(55, 10, true), Some((at(53), at(55), SECOND)));
+    }
 
     fn sample(second: u32, share_percent: u8) -> Spell {
         let during = Interval { from: Time(0) + SECOND * second, until: Time(0) + SECOND * (second + 1) };

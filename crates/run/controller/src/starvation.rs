@@ -82,7 +82,7 @@ impl Run {
         let (name, asked) = (&place.machine.name, self.world.now());
         let known = self.starvation.lock().machines.get(name).map_or(0, |machine| machine.samples);
         let report = timeout(SILENCE, self.machines.agent(name)?.measure_cpu(known)).await??;
-        let (Some(CpuReport { starved, count, measured_ago }), Some(asked), Some(answered)) =
+        let (Some(CpuReport { starved, count, measured_ago, node_delays }), Some(asked), Some(answered)) =
             (report, asked, self.world.now())
         else {
             return Ok(());
@@ -109,6 +109,14 @@ impl Run {
             (machine.add(samples, measured, longest), machine.open.map_or(measured, |open| open.during.from))
         };
         self.log_spells(place, &ended);
+        let delays = (self.starvation.lock().machines.entry(name.clone()).or_default()).add_node_delays(
+            node_delays,
+            measured,
+            !ended.is_empty(),
+        );
+        if let Some((during, delays)) = delays {
+            self.log.append(during, RunEvent::Health(HealthEvent::NodesDelayed { delays }));
+        }
         if !ended.is_empty() {
             timeout(SILENCE, self.log.flush()).await??;
         }

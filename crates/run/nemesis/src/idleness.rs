@@ -1,6 +1,6 @@
 //! Lets a script leave the store idle while its faults stay in force. The controller polls for that, and suspends the load.
 //!
-//! No limit runs during a script, and a store is blamed only for time in which it was asked. So no verdict depends on this.
+//! No limit on an operation runs in such a stretch, and a store is blamed only for time in which it was asked. So no verdict depends on this.
 
 use std::future::pending;
 

@@ -47,6 +47,7 @@ mod episode {
     mod script;
     mod slew;
     mod step;
+    mod timed_heals;
     mod tolerance;
     mod unplanned_kills;
 }

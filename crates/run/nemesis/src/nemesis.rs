@@ -87,6 +87,7 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
+        self.executor.failures.note_load_start(load.start);
         self.executor.is_extension_spent.store(load.is_extension_spent, Ordering::Relaxed);
         let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
         if extension > *self.extension.borrow() {

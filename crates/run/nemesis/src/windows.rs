@@ -33,6 +33,8 @@ pub(crate) struct Windows {
 
 struct State {
     is_open: bool,
+    /// Whether a script opened it, and has yet to end.
+    is_within_script: bool,
     opened: Time,
     /// When the store was first found ready in the open window.
     ready: Option<Time>,
@@ -65,26 +67,37 @@ impl Windows {
         has_episodes: bool,
     ) -> Result<Windows> {
         let (mut inherited, mut stopped_waiting, mut is_first) = (None::<Inherited>, None, !has_episodes);
+        let mut within_script = None;
         for logged in log.read(0).await? {
             let opened =
                 |is_awaited_by_action| Some(Inherited { opened: logged.during.from, is_awaited_by_action });
             match logged.event {
-                RunEvent::Service(ServiceEvent::Healed) => inherited = inherited.or(opened(false)),
+                RunEvent::Service(ServiceEvent::Healed) => {
+                    (inherited, within_script) = (inherited.or(opened(false)), None)
+                }
+                RunEvent::Service(ServiceEvent::HealedWithinScript) => {
+                    within_script = Some(logged.during.from)
+                }
                 RunEvent::Service(ServiceEvent::HealedWithinAction) => inherited = opened(true),
                 RunEvent::Service(
                     ServiceEvent::Disturbed
                     | ServiceEvent::Interrupted
                     | ServiceEvent::RestartedAfterDiskFault { .. },
-                ) => (inherited, is_first) = (None, false),
+                ) => (inherited, within_script, is_first) = (None, None, false),
                 RunEvent::Health(HealthEvent::ClusterWatched) => stopped_waiting = Some(logged.during.until),
                 _ => {}
             }
         }
         let now = cluster.now().latest;
+        if let Some(from) = within_script {
+            // The predecessor may have injected the script's next fault, and been lost before that was recorded.
+            log.append(Interval { from, until: now }, RunEvent::Service(ServiceEvent::Interrupted));
+        }
         // The load begins only once the store is ready.
         let (ready, watched) = (is_first.then_some(now), Interval { from: now, until: now });
         let state = Mutex::new(State {
             is_open: is_first,
+            is_within_script: false,
             opened: now,
             ready,
             refusals: VecDeque::new(),
@@ -124,11 +137,15 @@ impl Windows {
         }
     }
 
-    /// Logs that the cluster is `healed`, unless a window is open.
+    /// Logs that the cluster is `healed`, unless a window is open. One that a script has left open goes on, and now owes more.
     pub fn open(&self, healed: ServiceEvent) {
         let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.is_open, true) {
+        let is_new = !std::mem::replace(&mut state.is_open, true);
+        if is_new {
             state.opened = self.cluster.now().earliest;
+        }
+        if is_new || state.is_within_script {
+            state.is_within_script = healed == ServiceEvent::HealedWithinScript;
             self.append_now(healed);
         }
     }

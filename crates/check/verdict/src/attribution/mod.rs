@@ -28,6 +28,7 @@ pub use self::kills::Kills;
 pub use self::migration::migrate;
 pub(crate) use self::migration::status_in_evidence;
 use self::recent_faults::RecentFaults;
+pub use self::recent_faults::first_start_kinds;
 use crate::{Facts, Hosts};
 
 /// A node may stop at each damaged file that it finds, and repair it at its next start. One that stops more often is stuck.
@@ -52,6 +53,8 @@ pub struct Timeline {
     excuses: Vec<Excuse>,
     /// By node, the excuses that last until its processes end.
     deviations: BTreeMap<NodeId, Vec<Excuse>>,
+    /// By node, the excuses of its stops on a damaged disk since the store was last ready. It loses them if it goes on stopping.
+    stops_to_repair: BTreeMap<NodeId, Vec<Excuse>>,
     /// For each node that waits to be started after an exit that was not the store's fault, the index of that exit.
     awaiting_start: BTreeMap<NodeId, usize>,
     /// From each time on, the nodes with damage that they don't claim to repair.
@@ -75,7 +78,9 @@ impl Timeline {
             }
             _ => true,
         };
-        let mut timeline = Timeline::of(&facts.plan, facts.log.iter().filter(matters));
+        let mut timeline = Timeline::of(&facts.plan, []);
+        facts.load.iter().for_each(|load| timeline.note_load_start(load.start));
+        timeline.observe_all(facts.log.iter().filter(matters));
         timeline.hosts.add(facts.hosts.clone());
         for exit in
             timeline.exits.iter_mut().filter(|exit| exit.answer == Answer::Accounted(Account::HostKill))
@@ -100,18 +105,28 @@ impl Timeline {
             seen: HashSet::new(),
             forgotten_exits: 0,
             last_episode: None,
-            recent_faults: RecentFaults::default(),
+            recent_faults: RecentFaults::new(plan),
             excuses: Vec::new(),
             deviations: BTreeMap::new(),
+            stops_to_repair: BTreeMap::new(),
             awaiting_start: BTreeMap::new(),
             unrepaired: Vec::new(),
             host_kills: Vec::new(),
             ready: Vec::new(),
         };
-        for (during, event) in in_order(log) {
-            timeline.observe(during, event);
-        }
+        timeline.observe_all(log);
         timeline
+    }
+
+    /// Ends the time in which an exit may follow the crash of `faults.first_start`.
+    pub fn note_load_start(&mut self, start: Time) {
+        self.recent_faults.end_first_start(start);
+    }
+
+    fn observe_all<'a>(&mut self, log: impl IntoIterator<Item = &'a LoggedEvent>) {
+        for (during, event) in in_order(log) {
+            self.observe(during, event);
+        }
     }
 
     pub fn observe(&mut self, during: Interval, event: &ProcessEvent) {
@@ -143,12 +158,14 @@ impl Timeline {
             ProcessEvent::Starting { nodes } => {
                 for node in nodes {
                     self.end_deviations(*node, during.until);
-                    let exit = self.awaiting_start.remove(node);
-                    self.excuses.extend(exit.and_then(|index| self.excuse_of(&self.exits[index], during)));
+                    if let Some(index) = self.awaiting_start.remove(node) {
+                        self.excuse_downtime(index, during);
+                    }
                 }
             }
             ProcessEvent::StoreReady { .. } => {
                 self.ready.push(during);
+                self.excuses.extend(std::mem::take(&mut self.stops_to_repair).into_values().flatten());
                 // These nodes run on their disks after all.
                 self.refusals.drain(..).for_each(|index| self.exits[index].answer = Answer::Crash);
             }
@@ -300,8 +317,8 @@ impl Timeline {
                 "only nodes with damaged disks refused to serve",
             )
         });
-        let others =
-            self.kills.excess().iter().chain(&self.excuses).chain(self.deviations.values().flatten());
+        let ongoing = self.stops_to_repair.values().chain(self.deviations.values()).flatten();
+        let others = self.kills.excess().iter().chain(&self.excuses).chain(ongoing);
         self.hosts
             .excuses(&self.plan)
             .into_iter()
@@ -375,12 +392,27 @@ impl Timeline {
         if is_down {
             self.end_deviations(judged.node, judged.during.until);
         }
-        if let Some(excuse) = self.excuse_of(&judged, judged.during) {
-            self.excuses.push(excuse);
-            // The store has no say in how long the tester takes to start the node.
-            self.awaiting_start.extend(is_down.then_some((judged.node, self.exits.len())));
-        }
+        let (node, during, index) = (judged.node, judged.during, self.exits.len());
         self.exits.push(judged);
+        // The store has no say in how long the tester takes to start the node.
+        if self.excuse_downtime(index, during) && is_down {
+            self.awaiting_start.insert(node, index);
+        }
+    }
+
+    /// Returns whether the exit with this `index` excuses that its node was `down` then.
+    fn excuse_downtime(&mut self, index: usize, down: Interval) -> bool {
+        let judged = &self.exits[index];
+        let Some(excuse) = self.excuse_of(judged, down) else { return false };
+        if judged.answer != Answer::Accounted(Account::DamagedDisk) {
+            self.excuses.push(excuse);
+        } else if self.fails_to_repair(judged) {
+            self.stops_to_repair.remove(&judged.node);
+            return false;
+        } else {
+            self.stops_to_repair.entry(judged.node).or_default().push(excuse);
+        }
+        true
     }
 
     /// What it excuses that the node was down at this time.
@@ -389,7 +421,6 @@ impl Timeline {
             _ if judged.answer.is_foreign() => {
                 Some(Excuse::of_silence(down, self.left_too_little(&judged.describe())))
             }
-            Answer::Accounted(Account::DamagedDisk) if self.fails_to_repair(judged) => None,
             Answer::Accounted(_) => {
                 let why = format!("{}, and had not run for long since", judged.describe());
                 Some(Excuse { effects: &[Effect::LateSilence], ..Excuse::of_silence(down, why) })

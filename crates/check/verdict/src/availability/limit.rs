@@ -2,7 +2,8 @@
 //!
 //! A limit is met by the wall clock, and missed only by the slowest clock that the store may have had: that of a node whose time
 //! is slewed, or of a [starved](results::starvation) machine. A success between the two is accepted only if the store had to
-//! wait for a processor for as long as it was late, and the episode or the final read was tried again.
+//! wait for a processor for as long as it was late, and the episode or the final read was tried again. If the record shows
+//! which nodes were late, each of them must have waited for that long itself.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use results::starvation::Starvation;
 use super::MIN_PROBES;
 use super::controls::{ControlLog, ProbedWait};
 use super::keys::Probes;
+use super::node_delays::NodeDelays;
 use super::silence::{Silence, What};
 use super::slews::Slews;
 use super::windows::{End, Window};
@@ -68,6 +70,7 @@ pub(super) struct Limit<'a> {
     incidents: Spans,
     slews: Slews,
     starvation: Starvation,
+    node_delays: Option<NodeDelays<'a>>,
     /// From each batch that was voided for starvation until the next.
     repeated: Spans,
     watched: Spans,
@@ -104,6 +107,7 @@ impl<'a> Limit<'a> {
             incidents: facts.incident_spans(),
             slews: Slews::of(facts),
             starvation: facts.starvation(),
+            node_delays: NodeDelays::of(&facts.log),
             repeated: repeated_batches(facts),
             watched: Spans::from_iter(watched),
             probing,
@@ -128,7 +132,7 @@ impl<'a> Limit<'a> {
             _ if matches!(silence.what.class(), Some(Class::Feature(it)) if it.may_be_answered_in_vain()) => {
                 Answer::Inconclusive(Doubt::EmptyAnswers)
             }
-            _ if self.was_tried_again(silence, window) => Answer::Met,
+            _ if self.was_tried_again(silence, window, overdue) => Answer::Met,
             _ if self.is_explained_by_starvation(silence) => Answer::Inconclusive(Doubt::Starved),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
             _ => self.proof(silence, window, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
@@ -159,13 +163,23 @@ impl<'a> Limit<'a> {
         !self.is_overdue_by(silence, |wait| self.by_slowest_clock(wait), |idle| self.starvation.counted(idle))
     }
 
-    fn was_tried_again(&self, silence: &Silence, window: &Window) -> bool {
+    fn was_tried_again(&self, silence: &Silence, window: &Window, overdue: &Nodes) -> bool {
         let is_final = matches!(&silence.what, What::Key(subject) if subject.is_final);
         let undelayed = |wait| self.starvation.undelayed(wait);
+        let mut late_nodes = match silence.what {
+            What::Readiness { .. } => overdue.clone(),
+            _ => silence.what.node().into_iter().collect(),
+        }
+        .into_iter();
+        let was_delayed = |delays: &NodeDelays, node| {
+            let undelayed = |wait| delays.undelayed(node, wait);
+            !self.is_overdue_by(silence, undelayed, undelayed)
+        };
         silence.is_served
             && (is_final || self.repeated.contains(window.during.from))
             && self.is_explained_by_starvation(silence)
             && !self.is_overdue_by(silence, undelayed, undelayed)
+            && self.node_delays.as_ref().is_none_or(|delays| late_nodes.all(|node| was_delayed(delays, node)))
     }
 
     /// How much of a limit ran out in the parts of `wait` that lie in the `spans`.

@@ -15,6 +15,7 @@ mod keys;
 mod latency;
 mod limit;
 mod live;
+mod node_delays;
 mod objectives;
 mod recovery;
 mod services;
@@ -161,9 +162,11 @@ struct Judge<'a> {
 impl Judge<'_> {
     fn window(&mut self, window: &Window, keys: Vec<Silence>) {
         // The store was ready when the load began, so the readiness check works.
-        let readiness = window.readiness.iter().map(|wait| self.services.readiness(window, wait));
-        let mut judged =
-            Vec::from_iter(readiness.map(|it| (self.limit.judge(&it, window, true, &Nodes::new()), it)));
+        let mut judged = Vec::from_iter(window.readiness.iter().map(|wait| {
+            let (silence, overdue) =
+                (self.services.readiness(window, wait), self.services.overdue_nodes(wait));
+            (self.limit.judge(&silence, window, true, &overdue), silence)
+        }));
 
         let mut waits = window.waits.clone().map(|index| self.services.silences(index));
         let (mut first, mut rest) = (waits.next().unwrap_or_default(), Vec::from_iter(waits.flatten()));

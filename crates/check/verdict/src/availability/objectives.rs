@@ -20,7 +20,9 @@ pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis
     let (limits, excuses, mut found) =
         (facts.plan.store.objectives, timeline.excuses(), Availability::default());
     let of_latency = limits.latency.and_then(|limit| latency(facts, &excuses, limit));
-    let of_recovery = limits.recovery.and_then(|limit| recoveries(facts, &excuses, limit, analysis));
+    let of_recovery = limits
+        .recovery
+        .and_then(|limit| recoveries(facts, &excuses, limit, analysis, &mut found.tried_again));
     for shortfall in of_latency.into_iter().chain(of_recovery) {
         match shortfall {
             Ok(failure) => found.missed.push(failure),

@@ -1,7 +1,8 @@
 //! Did the store recover from each fault within `store.objectives.recovery`?
 //!
 //! A recovery lasts from a heal until the store is ready and has taken a write that began after the heal. Each node's turn
-//! in a rolling action ends in such a heal. The record's operations give the time. The nemesis may be late to ask, so a
+//! in a rolling action ends in such a heal, and so does a script's step that leaves no fault in force.
+//! The record's operations give the time. The nemesis may be late to ask, so a
 //! late yes to its readiness check counts only as far as a no, or a node that served nothing, bears it out.
 
 use std::collections::BTreeMap;
@@ -9,10 +10,12 @@ use std::time::Duration;
 
 use history::{Interval, Time};
 use plan::Serves;
-use results::journal::Nodes;
+use results::event_log::{HealthEvent, ReplyEvent, RunEvent};
+use results::journal::{Injection, Nodes};
 use results::{StoreFailure, StoreFailureKind};
 
 use super::MIN_PROBES;
+use super::node_delays::NodeDelays;
 use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::services::Services;
 use super::slews::Slews;
@@ -21,18 +24,21 @@ use crate::attribution::Excuse;
 use crate::{Analysis, Facts, Obligation, Wait};
 use results::spans::{Spans, earlier, later, length};
 
-/// The longest recovery that is the store's doing, or else the longest in doubt.
+/// The longest recovery that is the store's doing, or else the longest in doubt. Each that starvation explains, and that was
+/// `tried_again`, gets a note instead.
 pub(super) fn recoveries(
     facts: &Facts,
     excuses: &[Excuse],
     limit: Duration,
     analysis: &Analysis,
+    tried_again: &mut Vec<String>,
 ) -> Shortfall {
     let (windows, nodes) = (&Windows::of(facts), Nodes::from_iter(facts.plan.store.node_ids()));
     let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
     let services = &Services::new(facts, windows, answers);
-    let relay_lags: Spans = relay_lags(facts).collect();
+    let (relay_lags, client_lags): (Spans, _) = (relay_lags(facts).collect(), &client_lags(facts));
     let (slews, starvation) = (&Slews::of(facts), facts.starvation());
+    let node_delays = NodeDelays::of(&facts.log);
     let crashes = Vec::from_iter(facts.timeline().unaccounted().map(|exit| exit.during));
     let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
     let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
@@ -45,9 +51,20 @@ pub(super) fn recoveries(
             if crashes.iter().any(|crash| healed.0 <= crash.until.0 && crash.from.0 <= (healed + limit).0) {
                 return None;
             }
-            let recovery = Recovery { facts, windows, answers, services, slews, parts, healed, limit };
+            let recovery = Recovery { facts, windows, answers, services, slews, client_lags, parts, healed, limit };
             let delays = [recovery.first_write(), recovery.readiness()].into_iter().flatten();
             let overdue = delays.filter(|delay| recovery.is_late(delay.until));
+            let whole = Interval { from: healed, until: overdue.clone().map(|it| it.until).reduce(later)? };
+            if starvation.counted(whole) <= limit
+                && node_delays.as_ref().is_some_and(|delays| was_tried_again(facts, delays, whole, limit))
+            {
+                tried_again.push(format!(
+                    "Tried again, since a machine was starved of CPU time: the store took {:.1?} to recover after {fault}, \
+                     and store.objectives allows {limit:?}.",
+                    length(whole)
+                ));
+                return None;
+            }
             let Delay { until, was_asked } = overdue.max_by_key(|delay| (delay.was_asked, delay.until.0))?;
             let during = Interval { from: healed, until };
             let evidence = format!(
@@ -79,12 +96,32 @@ pub(super) fn recoveries(
     late.max_by_key(|(lasted, shortfall)| (shortfall.is_ok(), *lasted)).map(|(_, shortfall)| shortfall)
 }
 
+/// Whether the episode before a late `recovery` was voided for starvation, and each node that it disturbed waited for a
+/// processor for as long as the recovery was late.
+fn was_tried_again(facts: &Facts, delays: &NodeDelays, recovery: Interval, limit: Duration) -> bool {
+    let episode = facts.journal.episodes.iter().rfind(|episode| episode.began.0 <= recovery.from.0);
+    let repeated = episode.filter(|episode| episode.was_starved && episode.voided_at().is_some());
+    let nodes: Nodes = repeated.into_iter().flat_map(|it| &it.faults).flat_map(Injection::affected).collect();
+    !nodes.is_empty() && nodes.into_iter().all(|node| delays.undelayed(node, recovery) <= limit)
+}
+
+/// When a driver or its adapter did not work. A call that an adapter leaves unanswered may be waiting for the store.
+fn client_lags(facts: &Facts) -> Spans {
+    let is_lag = |event: &RunEvent| match event {
+        RunEvent::Reply(ReplyEvent::Unanswered { .. }) => false,
+        RunEvent::Reply(event) => event.client_failure().is_some(),
+        event => *event == RunEvent::Health(HealthEvent::DriverLagged),
+    };
+    facts.log.iter().filter(|logged| is_lag(&logged.event)).map(|logged| logged.during).collect()
+}
+
 struct Recovery<'a> {
     facts: &'a Facts,
     windows: &'a Windows,
     answers: &'a [BTreeMap<Obligation, Wait>],
     services: &'a Services<'a>,
     slews: &'a Slews,
+    client_lags: &'a Spans,
     /// The window that the heal opened, and those that follow its restarts after a disk fault.
     parts: &'a [Window],
     healed: Time,
@@ -136,7 +173,10 @@ impl Recovery<'_> {
         let went_unserved = |&&age: &&Duration| age >= late && age + self.limit <= until.since(self.healed);
         let was_asked_later =
             ages.len() >= MIN_PROBES as usize && ages.iter().filter(went_unserved).count() >= 2;
-        Some(Delay { until, was_asked: was_asked_in_time || was_asked_later })
+        // A request that waits in a client has not reached the store.
+        let wait = Interval { from: self.healed, until };
+        let were_clients_late = length(wait) - self.client_lags.length_within(wait) <= self.limit;
+        Some(Delay { until, was_asked: (was_asked_in_time || was_asked_later) && !were_clients_late })
     }
 
     fn readiness(&self) -> Option<Delay> {

@@ -96,6 +96,11 @@ impl<'a> Services<'a> {
         }
     }
 
+    /// The nodes that answered nothing within the limit of a readiness that came late, while the others served.
+    pub fn overdue_nodes(&self, wait: &ReadinessWait) -> Nodes {
+        wait.within_limit.and_then(|index| self.silent_nodes(index)).unwrap_or_default()
+    }
+
     /// The nodes that answered nothing in a wait, if writes and reads succeeded in it.
     fn silent_nodes(&self, index: usize) -> Option<Nodes> {
         let unserved =

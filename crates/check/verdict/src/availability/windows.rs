@@ -37,12 +37,14 @@ pub(super) struct ReadinessWait {
     pub refusal: Option<(Time, String)>,
     /// If the checks said no for a whole limit, the index of that time among [`Windows::waits`].
     pub meanwhile: Option<usize>,
+    /// If the yes came late, the index of its limit among [`Windows::waits`].
+    pub within_limit: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Owes {
     Everything,
-    /// The window lies between two steps of an operator action.
+    /// The window lies between two steps of an operator action or a script.
     Readiness,
     /// Nobody saw the store healed after the run's last interruption, but drivers may still have waited for it.
     Keys,
@@ -91,6 +93,11 @@ impl Windows {
             if let Some(refused) = refused.filter(|it| length(*it) >= facts.plan.store.ready.heal) {
                 wait.meanwhile = Some(self.waits.len());
                 self.waits.push(refused);
+            }
+            let due = wait.from + facts.plan.store.ready.heal;
+            if wait.ready.is_some_and(|ready| ready.0 > due.0) {
+                wait.within_limit = Some(self.waits.len());
+                self.waits.push(Interval { from: wait.from, until: due });
             }
         }
         for window in self.all.iter_mut().filter(|window| window.owes == Owes::Everything) {
@@ -153,7 +160,9 @@ fn marks(facts: &Facts) -> Vec<(Interval, Mark<'_>)> {
         let RunEvent::Service(event) = &logged.event else { return None };
         let mark = match *event {
             ServiceEvent::Healed => Mark::Open(Owes::Everything),
-            ServiceEvent::HealedWithinAction => Mark::Open(Owes::Readiness),
+            ServiceEvent::HealedWithinAction | ServiceEvent::HealedWithinScript => {
+                Mark::Open(Owes::Readiness)
+            }
             ServiceEvent::Disturbed => Mark::Close(End::Fault),
             ServiceEvent::Interrupted => Mark::Close(End::Interruption),
             ServiceEvent::RestartedAfterDiskFault { follows_later_fault, .. } => {
@@ -208,6 +217,6 @@ impl Window {
 
 impl ReadinessWait {
     fn new(from: Time) -> ReadinessWait {
-        ReadinessWait { from, ready: None, refusal: None, meanwhile: None }
+        ReadinessWait { from, ready: None, refusal: None, meanwhile: None, within_limit: None }
     }
 }

@@ -5,6 +5,7 @@
 //! | `ready`, `unready` | `Readiness` |
 //! | `incident KIND` | An incident of the tester |
 //! | `starved PERCENT [late=SECONDS] [delay=SECONDS]` | `Starved`, on the machine of the nodes |
+//! | `delayed NODE SECONDS` | `NodesDelayed` |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
@@ -30,6 +31,11 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "check" => return vec![check(rest)],
         "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
         "starved" => return vec![starved(rest)],
+        "delayed" => {
+            let (node, seconds) = rest.split_once(' ').unwrap();
+            let delays = vec![(NodeId::named(node).unwrap(), Duration::from_secs(seconds.parse().unwrap()))];
+            return vec![RunEvent::Health(HealthEvent::NodesDelayed { delays })];
+        }
         "made-up" => return vec![by_serde_name("unsent", rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {

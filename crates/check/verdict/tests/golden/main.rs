@@ -45,7 +45,7 @@ macro_rules! scripts {
 
 scripts! {
     checks: [commands, restores, starvation],
-    attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
+    attribution: [early_drains, exits, exposure, first_start, hangs, kills, repairs, silence],
     incidents: [harm, suspensions, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
@@ -206,6 +206,15 @@ fn a_finished_run_keeps_the_excuse_of_a_violation_although_its_events_are_lost()
         violations_without_the_record(&serde_json::from_value(serde_json::json!(facts)).unwrap(), &[])
     };
     assert_eq!(["@10", "@25"].map(violations), [1, 0]);
+}
+
+/// n3 sleeps after its restart, and no node serves without it. Only n1 waits for a processor.
+#[test]
+fn known_bug_y_602_another_nodes_wait_does_not_explain_the_silence_of_the_whole_store() {
+    let script = "plan store.ready.heal = '4s'; 0..60 load; 0..20 starved 50 delay=10; 0..20 delayed n1 10; \
+                  2..3 fault kill = ['n3'], ending = 'Interrupted', was_starved = true; 3 healed; 3..8.9 fail; 9 ready; \
+                  12..13 fault kill = ['n3']; 13 healed; 14 ready";
+    assert_ne!(Run::of(script.split("; ")).reasons(), ["pass"]);
 }
 
 #[test]

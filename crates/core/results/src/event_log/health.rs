@@ -21,7 +21,7 @@ pub enum HealthEvent {
     /// What became of a driver's requests whose keys were not already failing. It is logged while the driver probes or a
     /// request fails after the load, and for one `store.ready.heal` of its requests before that.
     Controls(Controls),
-    /// A driver or its adapter ran so late that it may have timed replies as slower than they were. Logged only if the plan limits latency.
+    /// A driver or its adapter ran so late that it may have timed replies as slower than they were. Logged only if the plan has objectives.
     DriverLagged,
     /// An agent that relays the nodes' packets may have stood still. Logged only if the plan has objectives or checks.
     RelayLagged,
@@ -39,6 +39,8 @@ pub enum HealthEvent {
         #[serde(default)]
         store_delay: Duration,
     },
+    /// For how long starvation kept each node's own threads from running. It is logged with a machine's [`Starved`](Self::Starved) events.
+    NodesDelayed { delays: Vec<(NodeId, Duration)> },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

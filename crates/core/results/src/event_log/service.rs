@@ -20,6 +20,8 @@ pub enum ServiceEvent {
     Healed,
     /// As [`Healed`](Self::Healed), between two steps of an operator action. Only readiness is owed.
     HealedWithinAction,
+    /// The same, after a heal that a script goes on from. Only a plan that limits the time to recover has it.
+    HealedWithinScript,
     /// The nemesis is about to inject a fault, or to go on with an action. This closes the window.
     Disturbed,
     /// A node ended, or its machine was out, at some time since the event's interval began. This closes the window,

@@ -5,12 +5,13 @@
 //! far as other processes had the processors. A node that a fault has stopped waits for nothing.
 //! See `journal/starved-time.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use history::NodeId;
 use results::starvation::{CALM_PERCENT, STALL};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,9 @@ pub struct CpuReport {
     pub count: u64,
     /// The age of the last sample's end, starved or not.
     pub measured_ago: Duration,
+    /// For how long each node has been kept from running, in all the starved samples so far.
+    #[serde(default)]
+    pub node_delays: Vec<(NodeId, Duration)>,
 }
 
 pub struct CpuMeter {
@@ -56,6 +60,7 @@ struct Samples {
     /// Each one's beginning, end, share, latest wake-up and delay of the store.
     starved: VecDeque<(Instant, Instant, u8, Duration, Duration)>,
     count: u64,
+    node_delays: BTreeMap<NodeId, Duration>,
 }
 
 impl CpuMeter {
@@ -72,7 +77,12 @@ impl CpuMeter {
                 *latest = late.max(*latest);
             }
         })?;
-        let samples = Samples { last: CpuTime::read(), starved: VecDeque::new(), count: 0 };
+        let samples = Samples {
+            last: CpuTime::read(),
+            starved: VecDeque::new(),
+            count: 0,
+            node_delays: BTreeMap::new(),
+        };
         Ok(CpuMeter { latest_wakeup, samples: Mutex::new(samples) })
     }
 
@@ -94,6 +104,10 @@ impl CpuMeter {
                 ));
                 samples.starved.drain(..samples.starved.len().saturating_sub(SAMPLES_KEPT));
                 samples.count += 1;
+                for (node, [store, store_waited]) in samples.last.of_nodes_since(&before) {
+                    let delay = store_delay(Usage { store, store_waited, ..usage }, percent, wakeup);
+                    *samples.node_delays.entry(node).or_default() += delay;
+                }
             }
         }
         // A caller that knows of more has counted those of an earlier agent.
@@ -111,6 +125,7 @@ impl CpuMeter {
             starved: starved.collect(),
             count: samples.count,
             measured_ago: samples.last.at.elapsed(),
+            node_delays: samples.node_delays.clone().into_iter().collect(),
         }
     }
 }

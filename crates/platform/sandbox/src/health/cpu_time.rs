@@ -1,12 +1,13 @@
 //! The kernel's counters of CPU time: for the processors that this process may use, for it and its descendants, and for its
 //! cgroups. A counter that can't be read stands still.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use history::NodeId;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 use super::memory::{field, read};
@@ -25,6 +26,8 @@ pub(super) struct CpuTime {
     own: f64,
     /// For how long each live thread has run and has waited for a processor, and whether it is the tester's.
     threads: HashMap<u32, ([f64; 2], bool)>,
+    /// The node of each of the store's threads.
+    nodes: HashMap<u32, NodeId>,
     /// Each cgroup with a quota: how many processors that is worth, and for how long they have been withheld.
     quotas: HashMap<PathBuf, [f64; 2]>,
 }
@@ -54,11 +57,15 @@ impl CpuTime {
         let (stat, at) = (read(Path::new("/proc/stat")), Instant::now());
         let cores = stat.lines().filter_map(core_times).filter(|(core, _)| is_allowed(*core)).collect();
         let quotas = quotas(Path::new("/sys/fs/cgroup"), &read(Path::new("/proc/self/cgroup")));
-        let mut time = CpuTime { at, cores, own: 0.0, threads: HashMap::new(), quotas };
+        let mut time =
+            CpuTime { at, cores, own: 0.0, threads: HashMap::new(), nodes: HashMap::new(), quotas };
         let tester = program(std::process::id());
-        let mut processes = vec![std::process::id()];
-        while let Some(process) = processes.pop() {
-            processes.extend(time.add_process(process, program(process) == tester));
+        let mut processes = vec![(std::process::id(), None)];
+        while let Some((process, node)) = processes.pop() {
+            let is_testers = program(process) == tester;
+            let node = node.or_else(|| is_testers.then(|| node_of_init(process)).flatten());
+            processes
+                .extend(time.add_process(process, is_testers, node).into_iter().map(|child| (child, node)));
         }
         time
     }
@@ -102,8 +109,20 @@ impl CpuTime {
         }
     }
 
+    /// For how long each node's live threads have run and have waited for a processor.
+    pub fn of_nodes_since(&self, before: &CpuTime) -> BTreeMap<NodeId, [f64; 2]> {
+        let mut sums = BTreeMap::<NodeId, [f64; 2]>::new();
+        for (id, node) in &self.nodes {
+            let ((now, _), old) =
+                (self.threads[id], before.threads.get(id).map_or([0.0; 2], |(times, _)| *times));
+            let sum = sums.entry(*node).or_default();
+            *sum = [0, 1].map(|index| sum[index] + (now[index] - old[index]).max(0.0));
+        }
+        sums
+    }
+
     /// Returns its children.
-    fn add_process(&mut self, process: u32, is_testers: bool) -> Vec<u32> {
+    fn add_process(&mut self, process: u32, is_testers: bool, node: Option<NodeId>) -> Vec<u32> {
         let (folder, mut children) = (PathBuf::from(format!("/proc/{process}")), Vec::new());
         self.own += process_time(&read(&folder.join("stat"))).unwrap_or_default();
         for thread in fs::read_dir(folder.join("task")).into_iter().flatten().flatten() {
@@ -111,11 +130,20 @@ impl CpuTime {
             let times = numbers(&read(&thread.path().join("schedstat")));
             if let (Some(id), [ran, waited, ..]) = (id, &times[..]) {
                 self.threads.insert(id, ([ran / 1e9, waited / 1e9], is_testers));
+                self.nodes.extend(node.filter(|_| !is_testers).map(|node| (id, node)));
             }
             children.extend(numbers(&read(&thread.path().join("children"))).into_iter().map(|id| id as u32));
         }
         children
     }
+}
+
+/// The node whose init this process of the tester's is.
+fn node_of_init(process: u32) -> Option<NodeId> {
+    let command = read(Path::new(&format!("/proc/{process}/cmdline")));
+    let mut arguments = command.split('\0').skip(1);
+    arguments.next().filter(|subcommand| *subcommand == "node")?;
+    arguments.find_map(|argument| NodeId::named(argument.strip_prefix("--name=")?))
 }
 
 /// The file that a process runs.

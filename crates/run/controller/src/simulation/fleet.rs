@@ -337,7 +337,7 @@ impl Fleet {
                     latest_wakeup,
                     store_delay: Duration::ZERO,
                 }];
-                CpuReport { starved, count: 0, measured_ago: ended_ago }
+                CpuReport { starved, count: 0, measured_ago: ended_ago, node_delays: Vec::new() }
             }))?,
             "Renew" => {
                 if self.hosts()[index].has_lost_commit {

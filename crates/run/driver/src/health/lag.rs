@@ -1,7 +1,7 @@
-//! Logs when this driver runs late, as on a starved or throttled host, and when its adapter program is stopped.
+//! Logs when this driver runs late, as on a starved or throttled host, and when its adapter program is stopped or starting.
 //!
 //! A reply is timed when the driver reads it. That is safe for ordering operations, but would charge the driver's own delay
-//! to the store's latency.
+//! to the store's latency or recovery.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ const MIN_LAG: Duration = Duration::from_millis(4);
 const MAX_GAP: Duration = Duration::from_millis(100);
 const MAX_EVENT: Duration = Duration::from_millis(250);
 
-/// Logs each lag of over a tenth of the plan's `limit` on latency, if it has one.
+/// Logs each lag of over a tenth of the `limit`, if the plan has one on latency or on recovery.
 pub(crate) async fn keep_logging(
     limit: Option<Duration>,
     log: &dyn EventLog,

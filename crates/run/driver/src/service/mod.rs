@@ -173,9 +173,12 @@ async fn serve_as_given(
     };
     let lag = async {
         follower.fresh().await;
-        let limit = driver.settings.plan.store.objectives.latency;
+        let plan::Objectives { latency, recovery, .. } = driver.settings.plan.store.objectives;
         let (log, adapter) = (&*driver.worker_context.log, &driver.worker_context.adapter);
-        crate::health::lag::keep_logging(limit, log, || follower.now().middle(), || adapter.take_stop()).await
+        // No probe of the latency waits for a program that is starting, but a write after a heal does.
+        let is_held_up = || adapter.take_stop() || recovery.is_some() && adapter.is_starting();
+        crate::health::lag::keep_logging(latency.or(recovery), log, || follower.now().middle(), is_held_up)
+            .await
     };
     tokio::select! {
         biased;

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::episode::binding::Binding;
 use crate::episode::node_event::{Armed, Found, shard_change};
 use crate::episode::step::RunningStep;
+use crate::episode::timed_heals::TimedHeals;
 use crate::episode::tolerance::Losses;
 use crate::executor::{Executor, RunningEpisode, StepContext};
 use crate::schedule::Turn;
@@ -60,6 +61,7 @@ struct ScriptRun<'a> {
     heals: watch::Sender<BTreeMap<usize, Heal>>,
     /// By step, when its fault was injected. `None` if no step is to wait for that.
     injections: watch::Sender<BTreeMap<usize, Option<Instant>>>,
+    timed_heals: TimedHeals,
 }
 
 #[derive(Clone, Copy)]
@@ -103,6 +105,7 @@ impl Executor {
             reached,
             heals: watch::Sender::default(),
             injections: watch::Sender::default(),
+            timed_heals: TimedHeals::default(),
         };
         let (mut updates, over) = (running.episode.subscribe(), CancellationToken::new());
         let journalling = async {
@@ -142,6 +145,7 @@ impl ScriptRun<'_> {
             biased;
             () = self.offer_bursts() => {}
             _ = async { tokio::join!(steps, events) } => {}
+            never = self.timed_heals.keep_timing(self.executor) => never,
         }
     }
 
@@ -439,6 +443,7 @@ impl ScriptRun<'_> {
             self.note_heal(index, Heal::Begun(began));
             running.heal().await;
             self.note_heal(index, Heal::Done { began, ended: Instant::now() });
+            self.timed_heals.note_heal(executor, &self.running.episode.borrow());
             self.reach_both(step);
         };
         let start = async {
@@ -579,6 +584,9 @@ impl ScriptRun<'_> {
         let finishing = &self.running.cut_short;
         if finishing.run_until_cancelled(self.wait_for(&event.from)).await.is_none() {
             return;
+        }
+        if event.on == Occurrence::Idle {
+            self.timed_heals.await_recovery().await;
         }
         let (began, names) = (Instant::now(), event.on.nodes());
         let limit = if self.follows_missed_election(event) { Duration::ZERO } else { event.within };

@@ -3,6 +3,7 @@
 //! The late recovery earns nothing. The verdict accepts it only if its batch is void, and only by its own measure of the delay.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use history::{Interval, Time};
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ const MAX_REPEATS_IN_A_ROW: u32 = 4;
 pub(crate) struct LateRecoveries {
     /// The longest wait for the store since the last batch began, if it came near the limit.
     longest: Mutex<Option<Interval>>,
+    /// The last wait that was compared with `objectives.recovery`.
+    last_timed: Mutex<Option<Interval>>,
     /// How many batches in a row were repeated, and how many episodes there had been by the last of them.
     repeats_in_a_row: Mutex<(u32, usize)>,
 }
@@ -33,16 +36,16 @@ impl Executor {
 
     /// Whether the last batch of so many `episodes` is to be repeated. Call it once the whole store has served since.
     pub(crate) async fn was_late_for_starvation(&self, episodes: usize) -> bool {
-        let LateRecoveries { longest, repeats_in_a_row } = &self.late_recoveries;
+        let LateRecoveries { longest, repeats_in_a_row, .. } = &self.late_recoveries;
         let ((repeats, repeated_at), longest) = (*repeats_in_a_row.lock(), longest.lock().take());
         if episodes > repeated_at {
             *repeats_in_a_row.lock() = (0, episodes);
         }
-        let Some(wait) = longest.filter(|_| !self.has_stopped_waiting()) else { return false };
+        let late = longest.map(|wait| (wait, self.plan.store.ready.heal)).or_else(|| self.missed_objective());
+        let Some((wait, limit)) = late.filter(|_| !self.has_stopped_waiting()) else { return false };
         if self.finishing.run_until_cancelled(self.await_news_of_starvation(wait.from)).await.is_none() {
             return false;
         }
-        let limit = self.plan.store.ready.heal;
         let (is_starved, undelayed) = {
             let clock = self.starvation.clock.lock();
             (clock.starvation().touches(wait), clock.starvation().undelayed(wait))
@@ -55,7 +58,11 @@ impl Executor {
         if is_repeated {
             *repeats_in_a_row.lock() = (repeats + 1, episodes);
             self.windows.log_event(self.since(wait.from), RunEvent::Load(LoadEvent::Repeated));
-        } else if is_starved && length(wait) > limit + limit / 4 && self.was_whole_during(wait) {
+        } else if is_starved
+            && longest.is_some()
+            && length(wait) > limit + limit / 4
+            && self.was_whole_during(wait)
+        {
             let why = format!(
                 "the store took {:.1?} to serve, and store.ready.heal allows {limit:?}",
                 length(wait)
@@ -63,6 +70,14 @@ impl Executor {
             self.invalid_reason.set(why).ok();
         }
         is_repeated
+    }
+
+    /// The wait for readiness in the open window and `objectives.recovery`, if that was missed and has not been looked at.
+    fn missed_objective(&self) -> Option<(Interval, Duration)> {
+        let limit = self.plan.store.objectives.recovery?;
+        let wait = Interval { from: self.windows.opened(), until: self.windows.ready_at()? };
+        let is_new = self.late_recoveries.last_timed.lock().replace(wait) != Some(wait);
+        (is_new && length(wait) > limit).then_some((wait, limit))
     }
 
     /// Whether all of a `wait` counts against the limit: it lay in one window, and the drivers kept asking.

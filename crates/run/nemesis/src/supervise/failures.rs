@@ -88,6 +88,10 @@ impl Failures {
         FailureSummary { count: timeline.unaccounted().count() as u64, first }
     }
 
+    pub fn note_load_start(&self, start: Time) {
+        self.timeline.lock().note_load_start(start);
+    }
+
     pub fn has_had_an_episode(&self) -> bool {
         self.timeline.lock().last_episode().is_some()
     }

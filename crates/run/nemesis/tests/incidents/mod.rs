@@ -298,6 +298,26 @@ async fn a_late_recovery_is_tried_again_only_if_the_store_waited_for_cpu_time_an
     }
 }
 
+/// The store is ready 9 s after its first restart, against an objective of 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_misses_the_objective_is_tried_again_only_if_the_store_waited_for_cpu_time() {
+    for (delay_percent, episodes) in [(50, 2), (10, 1)] {
+        let mut run = Run::new(&script("", &step(0, 200, "kill = 'all'"))).await;
+        run.plan.store.ready.heal = Duration::from_secs(30);
+        run.plan.store.objectives.recovery = Some(Duration::from_secs(6));
+        let (hour, from) = (Duration::from_secs(3600), run.model.now().earliest);
+        let (during, store_delay) = (Interval { from, until: from + hour }, hour * delay_percent / 100);
+        let nemesis = run.start_nemesis().await;
+        let spells = vec![Spell { during, share_percent: 50, latest_wakeup: Duration::ZERO, store_delay }];
+        nemesis.nemesis.hear_of_starvation(News { spells, known_until: during.until });
+        run.until_journalled(|journal| journal.episodes.len() == 1).await;
+        run.model.facts().never_ready = true;
+        sleep(Duration::from_secs(9)).await;
+        run.model.facts().never_ready = false;
+        assert_eq!(run.run_to_end(nemesis).await.episodes.len(), episodes);
+    }
+}
+
 /// During the final reads the controller sends neither `Begin` nor `Finish`.
 #[tokio::test(start_paused = true)]
 async fn a_nemesis_that_takes_over_after_the_last_heal_restarts_a_node_that_stops() {

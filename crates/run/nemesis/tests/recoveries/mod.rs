@@ -988,3 +988,53 @@ async fn a_check_that_the_store_holds_beyond_the_objective_is_a_refusal_and_a_sl
         assert_eq!(lasted, Vec::from_iter((is_held && !by_the_adapter).then_some(3)));
     }
 }
+
+/// The store is ready 3 s after its restart, and the objective is 2 s.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_is_timed_from_its_heal_although_the_script_goes_on() {
+    use results::event_log::{RunEvent, ServiceEvent};
+
+    let kill = "{ name = 'gone', at = '0s', until = '1s', fault.kill = 'n1' },";
+    let idle = "events.quiet = { on = 'idle', from = 'gone.end', within = '6s' }";
+    let paused_at = |at| script("", &format!("{kill}{}", step(at, at + 100, "pause = 'n2'")));
+    for (faults, refused_for) in [(script("", kill) + idle, 2), (paused_at(9000), 2), (paused_at(2500), 1)] {
+        let mut run = Run::new(&faults).await;
+        run.plan.store.ready.heal = Duration::from_secs(30);
+        run.plan.store.objectives.recovery = Some(Duration::from_secs(2));
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        run.model.facts().never_ready = true;
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(nemesis.nemesis.begin(run.load).idle_until, None, "no write could show the recovery");
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        let is_refusal = |event: &RunEvent| {
+            matches!(event, RunEvent::Service(ServiceEvent::Readiness { is_ready: false, .. }))
+        };
+        let first = run.log.events().into_iter().find(|logged| is_refusal(&logged.event)).unwrap().during;
+        let healed = journal.episodes[0].faults[0].healed_at.unwrap();
+        assert!(first.from.since(healed) < Duration::from_millis(100), "{faults}");
+        assert_eq!(first.until.since(first.from).as_secs(), refused_for, "{faults}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_ends_the_window_that_a_script_left_open_where_it_began() {
+    use results::event_log::{RunEvent, ServiceEvent};
+
+    let mut run = with_steps(&(step(0, 1000, "kill = 'n1'") + &step(5000, 5100, "pause = 'n2'"))).await;
+    run.plan.store.objectives.recovery = Some(Duration::from_secs(2));
+    let first = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    run.model.facts().never_ready = true;
+    sleep(Duration::from_secs(2)).await;
+    drop(first);
+    run.model.facts().never_ready = false;
+    run.run_once().await;
+    let began = |event| {
+        let event = RunEvent::Service(event);
+        run.log.events().into_iter().find(|logged| logged.event == event).unwrap().during.from
+    };
+    assert_eq!(began(ServiceEvent::Interrupted), began(ServiceEvent::HealedWithinScript));
+}
