@@ -5,6 +5,9 @@
 //!
 //! A node that answers other requests meanwhile has not stalled, and could fill those few places with calls that it never
 //! answers. So it has spare places too, whose calls are closed as soon as it refuses a new connection.
+//!
+//! On a starved host every node has the spare places, even for probes. One stall there times out every call in flight, and the
+//! load of a store that serves is often paused.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -70,15 +73,20 @@ impl OverdueCalls {
         std::mem::take(&mut *self.places[usize::from(node.0)].eviction.lock()).cancel();
     }
 
-    /// A permit, and what ends it early.
-    fn admit(&self, node: NodeId, is_serving: bool) -> Option<(OwnedSemaphorePermit, CancellationToken)> {
+    /// A permit, and what ends it early. No call may keep a probe from connecting, so a paused load has only spare permits.
+    fn admit(
+        &self,
+        node: NodeId,
+        is_paused: bool,
+        has_spares: bool,
+    ) -> Option<(OwnedSemaphorePermit, CancellationToken)> {
         let Places { permits, spare_permits, eviction } = &self.places[usize::from(node.0)];
         match permits.clone().try_acquire_owned() {
-            Ok(permit) => Some((permit, CancellationToken::new())),
-            Err(_) if is_serving => {
+            Ok(permit) if !is_paused => Some((permit, CancellationToken::new())),
+            _ if has_spares => {
                 Some((spare_permits.clone().try_acquire_owned().ok()?, eviction.lock().clone()))
             }
-            Err(_) => None,
+            _ => None,
         }
     }
 }
@@ -146,12 +154,16 @@ impl Client for DetachableClient {
     }
 
     fn late_response(&mut self) -> Option<LateResponse> {
-        let WorkerContext { overdue_calls, pause, served, timeout, .. } = &*self.context;
-        let call = self.call.take().filter(|_| self.may_go_on && pause.since().is_none())?;
+        let WorkerContext { overdue_calls, pause, served, timeout, limit_clock, .. } = &*self.context;
+        let (paused, is_starved) = (pause.since(), limit_clock.slowdown() > 1.0);
+        let is_starved_probe = |since: Instant| is_starved && since.elapsed() >= *timeout;
+        let call = self.call.take().filter(|_| self.may_go_on && paused.is_none_or(is_starved_probe))?;
         let last_served = served.lock().nodes.get(&self.node).copied().flatten();
+        let is_serving = last_served.is_some_and(|issued| issued.elapsed() < *timeout);
         let (permit, eviction) =
-            overdue_calls.admit(self.node, last_served.is_some_and(|issued| issued.elapsed() < *timeout))?;
-        let deadline = Deadline { at: Instant::now() + MAX_OVERDUE, abandonment: pause.abandonment() };
+            overdue_calls.admit(self.node, paused.is_some(), is_serving || is_starved)?;
+        let at = Instant::now() + limit_clock.stretched(MAX_OVERDUE);
+        let deadline = Deadline { at, abandonment: pause.abandonment() };
         let (mut sender, receiver) = oneshot::channel();
         tokio::spawn(async move {
             let outcome = async {

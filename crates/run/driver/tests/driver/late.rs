@@ -104,3 +104,42 @@ async fn calls_that_a_serving_node_never_answers_leave_places_for_others() {
     assert_eq!(rig.store.state().held, 0);
     assert!(rig.store.state().max_held <= 16 + 3 * (2 + 16));
 }
+
+/// How many operations were left open at a frozen node, and how long the last of them held up the load's end.
+async fn left_open(is_starved: bool, is_paused: bool) -> (usize, std::time::Duration) {
+    use std::time::Duration;
+
+    use history::{Interval, Time};
+    use results::starvation::{News, Spell};
+
+    let rig = Rig::start("workers = 16\ntimeout = '20ms'").await;
+    rig.store.state().is_built_in = true;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    let during = Interval { from: Time(i64::MIN / 4), until: Time(i64::MAX / 2) };
+    let spell =
+        Spell { during, share_percent: 10, latest_wakeup: Duration::ZERO, store_delay: Duration::ZERO };
+    let spells = Vec::from_iter(is_starved.then_some(spell));
+    rig.ask(driver::Starved(News { spells, known_until: during.until })).await;
+    rig.ask(driver::Pacing { is_paused }).await;
+    rig.store.state().frozen = Some(NodeId(1));
+    tokio::time::timeout(Duration::from_secs(1), rig.load_until(|_| false)).await.ok();
+    let stopped = tokio::time::Instant::now();
+    rig.ask(Stop::default()).await;
+    let held_up = stopped.elapsed();
+    assert_eq!(rig.store.state().held, 0);
+    assert!(rig.store.state().max_held <= 16 + 2 + 16);
+    (rig.record().await.iter().filter(|timed| timed.is_late).count(), held_up)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_host_reads_on_after_more_timeouts_and_for_longer() {
+    let (calm, starved) = (left_open(false, false).await, left_open(true, false).await);
+    assert!(calm.0 == 2 && starved.0 > 2, "{calm:?} {starved:?}");
+    assert!(calm.1.as_secs() < 3 && starved.1.as_secs() >= 3, "{calm:?} {starved:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_is_read_on_after_its_timeout_only_on_a_starved_host() {
+    assert_eq!(left_open(false, true).await.0, 0);
+    assert!(left_open(true, true).await.0 > 0);
+}
