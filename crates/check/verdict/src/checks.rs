@@ -136,11 +136,19 @@ fn first_trouble(
         let is_settling = event.ending.is_failure()
             && !is_wrong_value
             && failed_for < time_to_fail(&facts.plan, check, event.ending, &starvation, failure.during);
+        // The command may have stalled with its nemesis, or have failed to print to it.
+        let unwatched = (event.is_inherited || event.was_stalled).then(|| {
+            let when =
+                if event.is_inherited { "as its nemesis was lost" } else { "while the tester stood still" };
+            format!("{evidence} {when}, and did not fail again")
+        });
         if is_settling && failed_for >= check.settle {
             // Starvation may explain a failure that passes, but so may a bug.
-            unattended.get_or_insert(Reason::suspicion(format!(
-                "{evidence} while a machine was starved of CPU time, and did not keep failing{printed}"
-            )));
+            unattended.get_or_insert(Reason::suspicion(unwatched.clone().unwrap_or_else(|| {
+                format!(
+                    "{evidence} while a machine was starved of CPU time, and did not keep failing{printed}"
+                )
+            })));
         } else if is_settling && during.from.since(from) >= check.settle {
             slow_to_settle =
                 Some(format!("Tried again, since a machine was starved of CPU time: {evidence}."));
@@ -160,11 +168,8 @@ fn first_trouble(
             // The crash is reported as such, and the node's absence is no second failure.
             let why = format!("{}, and {evidence} before the store had recovered{printed}", crash.describe());
             doubt = Some((during.until, Reason::suspicion(why)));
-        } else if event.is_inherited || event.was_stalled {
-            // The command may have stalled with its nemesis, or have failed to print to it.
-            let when =
-                if event.is_inherited { "as its nemesis was lost" } else { "while the tester stood still" };
-            unattended.get_or_insert(Reason::suspicion(format!("{evidence} {when}, and did not fail again")));
+        } else if let Some(why) = unwatched {
+            unattended.get_or_insert(Reason::suspicion(why));
             failing_since = event.is_inherited.then_some(from);
         } else if !event.ending.is_failure() {
             return Some(Err(Reason::suspicion(format!("{evidence}{printed}"))));
