@@ -456,7 +456,7 @@ fn a_hunt_that_tested_too_little_or_had_an_invalid_run_does_not_pass() {
     assert!(why.contains("every kind of fault"), "{why}");
     let (_, why) =
         invalid(settings(20), |plan, _| if plan.seed == 100 { Fate::Passes } else { Fate::Starves });
-    assert!(why.contains("runs were lost or starved, and only 1"), "{why}");
+    assert!(why.contains("30 runs were lost or starved, and only 1"), "{why}");
 
     let mut hunt = Hunt::new(settings(20), Ledger::default());
     hunt.abandon(Duration::from_secs(20), &Loss::Preempted);
