@@ -156,6 +156,21 @@ fn as_root_an_adapter_that_crashes_or_hangs_after_a_restart_is_no_store_failure(
     });
 }
 
+/// The crash comes while the store sets its directory up, which leaves it ready and refusing every request.
+#[test]
+fn known_bug_x_213_a_store_that_a_crash_in_its_first_start_leaves_unable_to_serve_has_failed() {
+    let setup = one_node("honest", None, &format!("{REGISTERS}\nfaults.first_start = 'kill'"));
+    let start = "['sh', '-c', 'mkdir /config/begun || exec python3 /files/one_node.py only-ready; \
+                 for step in $(seq 100); do : > /data/part-$step; done; exec python3 /files/one_node.py honest']";
+    let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
+    std::fs::write(
+        setup.path("plan.toml"),
+        plan.replace("['python3', '/files/one_node.py', 'honest']", start),
+    )
+    .unwrap();
+    setup.simulated().finish().assert_because(StoreFailure, &["first start"]);
+}
+
 #[test]
 fn as_root_a_store_that_is_not_ready_control() {
     let plan = format!("{REGISTERS}\n{KILL}");
@@ -300,6 +315,24 @@ fn as_root_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
     one_node("takes-12ms", Some("honest"), plan)
         .finish()
         .assert_because(Invalid, &["unsent by its own fault"]);
+}
+
+/// The two plans above, with the default `max_extension`. No host starves a simulation, so that extension is not used.
+#[test]
+fn as_root_no_extension_makes_up_for_waits_for_the_record_on_a_calm_host() {
+    for (store, load, interval) in [
+        ("takes-52ms", "rate = 8000, min_rate = 0, duration = '12s'", "40ms"),
+        ("takes-12ms", "rate = 272, duration = '20s'", "80ms"),
+    ] {
+        let plan = format!(
+            "workload = {{ mix = {{ read = 50, write = 50 }}, workers = 12, {load} }}
+            tester.commit_interval = '{interval}'"
+        );
+        one_node(store, None, &plan)
+            .simulated()
+            .finish()
+            .assert_because(Invalid, &["unsent by its own fault"]);
+    }
 }
 
 /// An abort is how a driver ends if a client library allocates whatever a damaged length asks for.

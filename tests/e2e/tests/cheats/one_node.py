@@ -106,7 +106,7 @@ def answer(verb, key="", value=None):
         return NO if verb == "READY" else NIL
     if MODE == "refuses-after-restart" and REBORN:
         return NO
-    if MODE == "only-ready-after-restart" and REBORN and verb in ("GET", "SET"):
+    if (MODE == "only-ready" or MODE == "only-ready-after-restart" and REBORN) and verb in ("GET", "SET"):
         return NO
     if verb == "GROUPS":
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
