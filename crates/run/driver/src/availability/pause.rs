@@ -20,6 +20,7 @@ const PROBES_A_LIMIT: u32 = 800;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(5);
 /// With so many probes in flight, the store is taken to hang.
 const MAX_QUICK_PROBES: usize = 2;
+const RESERVED_WORKERS: u32 = 2;
 
 #[derive(Default)]
 pub struct Pause(Mutex<State>);
@@ -93,13 +94,23 @@ pub struct ProbeRate {
     workers: u32,
     clock: Arc<LimitClock>,
     last: Option<Instant>,
+    /// As far as the driver can tell, from when the probes began to hang.
+    limit_began: Option<Instant>,
 }
 
 impl ProbeRate {
     pub fn new(plan: &Plan, workers: usize, clock: Arc<LimitClock>) -> ProbeRate {
         let (timeout, limit) = (plan.workload.timeout, plan.store.ready.heal);
         let interval = MIN_PROBE_INTERVAL.max(limit / PROBES_A_LIMIT);
-        ProbeRate { interval, timeout, limit, workers: workers.max(1) as u32, clock, last: None }
+        ProbeRate {
+            interval,
+            timeout,
+            limit,
+            workers: workers.max(1) as u32,
+            clock,
+            last: None,
+            limit_began: None,
+        }
     }
 
     /// The load is paused by the wall clock, so a slow limit has more than its second half left.
@@ -111,11 +122,17 @@ impl ProbeRate {
         self.interval.max(self.timeout.min(spread) / self.workers)
     }
 
-    pub fn is_due(&self, in_flight: usize, now: Instant) -> bool {
-        self.has_idled(
-            if in_flight < MAX_QUICK_PROBES { self.interval } else { self.hanging_interval() },
-            now,
-        )
+    pub fn is_due(&mut self, in_flight: usize, now: Instant) -> bool {
+        let paused_at_half = now.checked_sub(self.limit / 2).unwrap_or(now);
+        if in_flight < MAX_QUICK_PROBES {
+            self.limit_began = Some(paused_at_half);
+            return self.has_idled(self.interval, now);
+        }
+        // The starvation may grow, and only a probe that is sent after the limit's end can show that it was missed.
+        let since = *self.limit_began.get_or_insert(paused_at_half);
+        let is_reserved = in_flight as u32 >= self.workers - (self.workers / 4).min(RESERVED_WORKERS);
+        self.has_idled(self.hanging_interval(), now)
+            && (!is_reserved || self.clock.has_run_out(self.limit, since, now))
     }
 
     pub fn has_idled(&self, time: Duration, now: Instant) -> bool {
@@ -174,5 +191,34 @@ mod tests {
         let spell = Spell { during, share_percent: 50, latest_wakeup: MS, store_delay: MS };
         starved.hear(News { spells: vec![spell], known_until: during.until }, during.until);
         assert_eq!(sent_in_2s(true, starved.into()), 2);
+    }
+
+    #[test]
+    fn a_worker_is_left_for_the_limits_end_after_a_burst_of_probes_and_in_starvation_that_grows() {
+        let text =
+            "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore', ready.heal = '2s' }
+            workload.timeout = '100s'";
+        let plan = Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap();
+        // The store hangs at 0 ms, and the load is paused at 1,000.
+        for (share_percent, limit_ends) in [(None, 2000), (Some(25), 5500)] {
+            let (clock, start) = (Arc::<LimitClock>::default(), Instant::now());
+            let during = Interval { from: Time(0) + MS * 1500, until: Time(0) + MS * 60_000 };
+            let spells = share_percent.map(|it| Spell {
+                during,
+                share_percent: it,
+                latest_wakeup: MS,
+                store_delay: MS,
+            });
+            clock.hear(News { spells: Vec::from_iter(spells), known_until: during.until }, Time(0));
+            let (mut rate, mut sent) = (ProbeRate::new(&plan, 10, clock), vec![1000; 6]);
+            rate.spend(start + MS * 1000);
+            for at in 1000..20_000 {
+                if sent.len() < 10 && rate.is_due(sent.len(), start + MS * at) {
+                    rate.spend(start + MS * at);
+                    sent.push(at);
+                }
+            }
+            assert!(sent.len() == 10 && sent[7] < limit_ends && sent[8] == limit_ends, "{sent:?}");
+        }
     }
 }
