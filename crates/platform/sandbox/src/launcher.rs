@@ -13,7 +13,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use nix::errno::Errno;
@@ -30,8 +30,8 @@ use crate::inside::{WATCH_CHILDREN, confine, watch};
 use crate::{ExitCodes, Host, Program, enter_network, lock};
 
 const STOP_SAMPLE_MS: u16 = 25;
-/// So the CPU time is sampled every 250 ms.
-const STOP_SAMPLES_A_BUSY_SAMPLE: u32 = 10;
+/// By the clock, since a starved thread makes far fewer of those, and a stopped program must be found before it is taken to hang.
+const BUSY_SAMPLE: Duration = Duration::from_millis(250);
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 /// The kernel's limit for one message. With a smaller buffer, descriptors could arrive unseen and leak.
 const MAX_DESCRIPTORS: usize = 253;
@@ -206,7 +206,8 @@ fn report_load_until_end(
     let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_NOSIGNAL;
     let report = |what: i32| send(control.as_raw_fd(), &what.to_le_bytes(), flags).is_ok();
     loop {
-        for _ in 0..STOP_SAMPLES_A_BUSY_SAMPLE {
+        let began = Instant::now();
+        while began.elapsed() < BUSY_SAMPLE {
             if !matches!(poll(&mut ends, STOP_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) {
                 return Ok(());
             }
