@@ -3,8 +3,9 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// This limit only ends a hang. Nothing should come near it, however busy the machine.
-pub const WAIT_LIMIT: Duration = Duration::from_secs(240);
+/// This limit only ends a hang. On a starved machine a store's limit may take ten times as long, and must still fit.
+/// It must stay well under the ten minutes of the loads that tests expect to be cut short.
+pub const WAIT_LIMIT: Duration = Duration::from_secs(480);
 
 /// Polls until `look` returns a value.
 pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
