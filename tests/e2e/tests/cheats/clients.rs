@@ -116,15 +116,15 @@ fn as_root_one_drivers_wedged_client_is_no_store_failure() {
     outcome.assert_pass();
 }
 
-/// Each driver has one key, and that of driver 0 returns 14 s after the restart.
-fn with_a_late_home_key(adapter: Option<&str>) -> e2e::Setup {
+/// Each driver has one key, and that of driver 0 is refused after the restart, until the `store` lets it return.
+fn with_a_late_home_key(store: &str, adapter: Option<&str>) -> e2e::Setup {
     let workload = REGISTERS.replace("keys = 5", "keys = 2").replace("6s", "18s");
-    one_node("returns-very-late", adapter, &format!("{workload}\ntester.home_keys = 'all'\n{KILL}"))
+    one_node(store, adapter, &format!("{workload}\ntester.home_keys = 'all'\n{KILL}"))
 }
 
 #[test]
 fn as_root_a_key_that_new_clients_fail_at_too_is_a_store_failure() {
-    with_a_late_home_key(Some("honest"))
+    with_a_late_home_key("returns-very-late", Some("honest"))
         .simulated()
         .finish()
         .assert_because(StoreFailure, &["of k0 succeeded"]);
@@ -132,13 +132,16 @@ fn as_root_a_key_that_new_clients_fail_at_too_is_a_store_failure() {
 
 #[test]
 fn as_root_a_key_keeps_waiting_while_its_driver_misses_a_poll() {
-    let run = with_a_late_home_key(None).under_load();
+    let run = with_a_late_home_key("returns-when-told", None).under_load();
     sleep(Duration::from_millis(2500));
     let driver = run.process("driver-0");
     driver.signal(Signal::SIGSTOP);
     sleep(Duration::from_millis(1600));
     // On a busy machine its lease may have ended. Its replacement then finds the key.
     driver.try_signal(Signal::SIGCONT);
+    // No fixed time is too late on a starved machine. The final reads must find nothing wrong.
+    run.await_progress("final reads");
+    std::fs::write(run.process("n1").path("root/data/return"), "").unwrap();
     run.finish().assert_because(StoreFailure, &["of k0 succeeded"]);
 }
 

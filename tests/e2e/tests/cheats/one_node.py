@@ -135,6 +135,8 @@ def answer(verb, key="", value=None):
     if MODE == "write-only" and key == "k0" and is_read:
         return NO
     if REBORN and key == "k0":
+        if MODE == "returns-when-told" and not os.path.exists("/data/return"):
+            return NO
         returns_after = {"returns-late": 9, "returns-very-late": 14}.get(MODE, 0)
         if MODE == "unreadable" and is_read or time.monotonic() < BEGAN + returns_after:
             return NO
