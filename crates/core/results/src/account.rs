@@ -14,7 +14,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use history::{Interval, Time};
@@ -22,20 +22,24 @@ use history::{Interval, Time};
 use crate::event_log::{HealthEvent, LoadEvent, LoggedEvent, RunEvent, SuspensionCause};
 use crate::incidents::{Incident, Incidents};
 use crate::spans::{Spans, length};
-use crate::starvation::Starvation;
+use crate::starvation::{Spell, Starvation};
 
 /// A starved second is worth at least this much of a second of load, so that a load always ends.
 const MIN_WORTH: f64 = 0.05;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Account {
+    /// The incidents as they were logged, sorted.
+    pieces: Vec<Incident>,
     incidents: Incidents,
     lost: Spans,
     suspensions: Vec<Suspension>,
     suspended: Spans,
     probing: Spans,
     starvation: Starvation,
-    unsent: Vec<(Interval, Duration)>,
+    /// The beginning, the end and the loss of each sample, so that none counts twice.
+    unsent_samples: BTreeSet<(i64, i64, Duration)>,
+    unsent: Duration,
     repeated: Spans,
 }
 
@@ -65,39 +69,66 @@ impl Account {
 
     /// The result does not depend on the order of the events, or on how often one is repeated.
     pub fn of(log: &[LoggedEvent]) -> Account {
-        let mut suspensions = BTreeMap::<i64, Suspension>::new();
-        let (mut probing, mut unsent, mut repeated) = (vec![], vec![], vec![]);
-        for &LoggedEvent { during, ref event, .. } in log {
-            let mut suspension = |cause, until: Option<Time>, is_complete: bool| {
-                let new = Suspension { cause, from: during.from, until, is_complete };
-                // Two controllers may each have logged an end.
-                let known = suspensions.entry(during.from.0).or_insert(new);
-                known.until = known.until.into_iter().chain(until).max_by_key(|until| until.0);
-                known.is_complete |= is_complete;
+        let mut account = Account::default();
+        account.add(log);
+        account
+    }
+
+    /// Makes this the account [`of`](Self::of) the `events` too. A starved night has several a second, and those cost no more
+    /// at its end than at its start.
+    pub fn add(&mut self, events: &[LoggedEvent]) {
+        let (mut probing, mut repeated, mut has_suspension) = (vec![], vec![], false);
+        for &LoggedEvent { during, ref event, .. } in events {
+            let mut suspension = |cause, until, is_complete| {
+                self.add_suspension(Suspension { cause, from: during.from, until, is_complete });
+                has_suspension = true;
             };
             match *event {
                 RunEvent::Load(LoadEvent::Suspended { cause }) => suspension(cause, None, false),
                 RunEvent::Load(LoadEvent::Resumed { cause, is_complete }) => {
                     suspension(cause, Some(during.until), is_complete)
                 }
-                RunEvent::Load(LoadEvent::Unsent { lost }) => unsent.push((during, lost.min(length(during)))),
+                RunEvent::Load(LoadEvent::Unsent { lost }) => {
+                    let lost = lost.min(length(during));
+                    if self.unsent_samples.insert((during.from.0, during.until.0, lost)) {
+                        self.unsent = self.unsent.saturating_add(lost);
+                    }
+                }
                 RunEvent::Load(LoadEvent::Repeated) => repeated.push(during),
                 RunEvent::Health(HealthEvent::Probing { .. }) => probing.push(during),
                 _ => {}
             }
         }
-        unsent.sort_by_key(|&(during, lost)| (during.from.0, during.until.0, lost));
-        unsent.dedup();
-        let incidents = Incidents::of(log);
-        Account {
-            lost: incidents.iter().map(Incident::during).collect(),
-            incidents,
-            suspended: suspensions.values().map(Suspension::during).collect(),
-            suspensions: suspensions.into_values().collect(),
-            probing: probing.into_iter().collect(),
-            starvation: Starvation::of(log),
-            unsent,
-            repeated: repeated.into_iter().collect(),
+        if has_suspension {
+            self.suspended = self.suspensions.iter().map(Suspension::during).collect();
+        }
+        self.probing.extend(probing);
+        self.repeated.extend(repeated);
+        self.starvation.extend(events.iter().filter_map(Spell::of));
+        self.add_incidents(events.iter().filter_map(Incident::of).collect());
+    }
+
+    /// Two controllers may each have logged an end.
+    fn add_suspension(&mut self, new: Suspension) {
+        match self.suspensions.binary_search_by_key(&new.from.0, |known| known.from.0) {
+            Ok(place) => {
+                let known = &mut self.suspensions[place];
+                known.until = known.until.into_iter().chain(new.until).max_by_key(|until| until.0);
+                known.is_complete |= new.is_complete;
+            }
+            Err(place) => self.suspensions.insert(place, new),
+        }
+    }
+
+    fn add_incidents(&mut self, pieces: Vec<Incident>) {
+        if !pieces.is_empty() {
+            self.pieces.extend(pieces);
+            self.pieces.sort_by(|a, b| {
+                (a.from.0, a.until.0, a.kind, &a.what).cmp(&(b.from.0, b.until.0, b.kind, &b.what))
+            });
+            self.pieces.dedup();
+            self.incidents = Incidents::join(self.pieces.clone());
+            self.lost = self.incidents.iter().map(Incident::during).collect();
         }
     }
 
@@ -164,7 +195,7 @@ impl Account {
 
     /// The load that starvation has kept from being sent, as the time in which the plan offers as much.
     pub fn unsent(&self) -> Duration {
-        self.unsent.iter().map(|(_, lost)| *lost).sum()
+        self.unsent
     }
 
     /// The length of the episodes in `load` that misfired in starved time.

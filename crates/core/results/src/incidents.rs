@@ -52,7 +52,10 @@ impl Incident {
 impl Incidents {
     /// The result does not depend on the order of the events, or on how often one is repeated.
     pub fn of(log: &[LoggedEvent]) -> Incidents {
-        let mut incidents = Vec::from_iter(log.iter().filter_map(Incident::of));
+        Incidents::join(log.iter().filter_map(Incident::of).collect())
+    }
+
+    pub(crate) fn join(mut incidents: Vec<Incident>) -> Incidents {
         incidents.sort_by(|a, b| (a.kind, a.from.0, &a.what).cmp(&(b.kind, b.from.0, &b.what)));
         incidents.dedup_by(|next, last| {
             let joins = next.kind == last.kind && next.from.0 <= last.until.0;

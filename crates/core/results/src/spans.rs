@@ -57,6 +57,17 @@ impl FromIterator<Interval> for Spans {
     }
 }
 
+/// Costs little if the intervals come near the end of the spans, however many those are.
+impl Extend<Interval> for Spans {
+    fn extend<I: IntoIterator<Item = Interval>>(&mut self, intervals: I) {
+        let new = Spans::from_iter(intervals);
+        let Some(earliest) = new.0.first() else { return };
+        let untouched = self.0.partition_point(|span| span.until.0 < earliest.from.0);
+        let joined = Spans::from_iter(self.0.drain(untouched..).chain(new.0));
+        self.0.extend(joined.0);
+    }
+}
+
 impl From<Spans> for Vec<Interval> {
     fn from(spans: Spans) -> Vec<Interval> {
         spans.0

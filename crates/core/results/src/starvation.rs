@@ -171,8 +171,7 @@ impl Extend<Spell> for Starvation {
             self.shares.lower(spell.during, spell.usable_percent());
             self.undelayed.lower(spell.during, spell.undelayed_percent());
         }
-        let known = Vec::from(std::mem::take(&mut self.anywhere));
-        self.anywhere = known.into_iter().chain(spells.iter().map(|spell| spell.during)).collect();
+        self.anywhere.extend(spells.iter().map(|spell| spell.during));
     }
 }
 

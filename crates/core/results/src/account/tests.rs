@@ -55,3 +55,25 @@ fn starvation_is_charged_no_more_than_it_could_explain() {
     assert_eq!([taken(1, 9, 0.25), taken(1, 9, 1.0), taken(21, 29, 1.0)], [2000, 7000, 0]);
     assert!((2160..2170).contains(&taken(11, 19, 1.0)) && (7590..=7600).contains(&taken(31, 39, 1.0)));
 }
+
+proptest::proptest! {
+    #[test]
+    fn events_that_are_added_as_they_come_and_again_give_the_account_of_them_all(
+        drawn in proptest::collection::vec((0..6u8, 0..40u32, 0..9u32, 0..85u8), 0..24),
+    ) {
+        let event = |&(kind, from, lasted, share): &(u8, u32, u32, u8)| {
+            let event = match kind {
+                0 => return starved(from, from + lasted, share),
+                1 => RunEvent::incident(IncidentKind::Stall, share.to_string()),
+                2 => RunEvent::Load(LoadEvent::Unsent { lost: SECOND * u32::from(share) / 20 }),
+                3 => RunEvent::Load(LoadEvent::Repeated),
+                4 => RunEvent::Load(LoadEvent::Suspended { cause: DRAIN }),
+                _ => RunEvent::Load(LoadEvent::Resumed { cause: DRAIN, is_complete: share % 2 == 0 }),
+            };
+            logged(from, from + lasted, event)
+        };
+        let (log, mut account) = (Vec::from_iter(drawn.iter().map(event)), Account::default());
+        log.chunks(1).chain(log.chunks(3)).for_each(|events| account.add(events));
+        proptest::prop_assert_eq!(account, Account::of(&log));
+    }
+}

@@ -49,6 +49,12 @@ impl LoggedEvent {
         serde_json::to_vec(self).expect("an event is plain data")
     }
 
+    /// Whether this only repeats an episode of the journal, for a record that has to do without one. These are most of a
+    /// night's events by size, and no rule reads them.
+    pub fn repeats_episode(&self) -> bool {
+        matches!(self.event, RunEvent::Control(ControlEvent::Episode { .. }))
+    }
+
     /// Fails on a kind of event that this build does not know. Skipping it could hide what rules out a pass.
     pub fn from_json(json: &[u8]) -> serde_json::Result<LoggedEvent> {
         serde_json::from_slice(json)
@@ -90,6 +96,24 @@ pub trait EventLog: Send + Sync {
     /// The durable events of every process, after the first `known` that this handle has returned. The first call
     /// includes all that a lost predecessor had flushed.
     fn read(&self, known: usize) -> Pending<'_, Vec<LoggedEvent>>;
+
+    /// As [`read`](Self::read), with only the events that are wanted. Also returns how many are known then, of any kind.
+    fn read_where(
+        &self,
+        known: usize,
+        is_wanted: fn(&LoggedEvent) -> bool,
+    ) -> Pending<'_, (Vec<LoggedEvent>, usize)> {
+        Box::pin(async move {
+            let events = self.read(known).await?;
+            let known = known + events.len();
+            Ok((events.into_iter().filter(is_wanted).collect(), known))
+        })
+    }
+
+    /// Every event that a rule may read. That takes a second or two late in a night.
+    fn read_all(&self) -> Pending<'_, Vec<LoggedEvent>> {
+        Box::pin(async { Ok(self.read_where(0, |logged| !logged.repeats_episode()).await?.0) })
+    }
 }
 
 /// Why events can't be written or read.

@@ -16,6 +16,11 @@ impl Journal {
     pub fn batches(&self) -> impl DoubleEndedIterator<Item = Batch<'_>> + Clone {
         self.episodes.chunk_by(|_, next| next.joins_batch).map(Batch)
     }
+
+    /// How many episodes come before the last batch. Only that batch is still rewritten, or can be voided.
+    pub fn settled_episodes(&self) -> usize {
+        self.episodes.iter().rposition(|episode| !episode.joins_batch).unwrap_or(0)
+    }
 }
 
 impl<'a> Batch<'a> {
