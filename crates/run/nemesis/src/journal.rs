@@ -47,11 +47,15 @@ pub async fn read_journal_from(store: &Coordinator, first: usize) -> anyhow::Res
         episodes.extend(page);
         if last {
             episodes.drain(..episodes.len().min(first % PAGE));
-            let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
-            let restores = store.value(&agent::RESTORES).await?.unwrap_or_default();
-            return Ok(Journal { episodes, incidents, given_up, restores });
+            return Ok(Journal { episodes, ..read_journal_without_episodes(store).await? });
         }
     }
+}
+
+pub async fn read_journal_without_episodes(store: &Coordinator) -> anyhow::Result<Journal> {
+    let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
+    let restores = store.value(&agent::RESTORES).await?.unwrap_or_default();
+    Ok(Journal { episodes: Vec::new(), incidents, given_up, restores })
 }
 
 async fn read_page(store: &Coordinator, page: usize) -> anyhow::Result<Vec<Episode>> {

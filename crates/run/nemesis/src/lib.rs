@@ -37,7 +37,7 @@ mod episode {
     mod final_reads;
     mod harm;
     mod held_checks;
-    mod incidents;
+    pub mod incidents;
     pub mod load_end;
     pub mod node_event;
     mod readiness;
@@ -81,7 +81,7 @@ pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, outage_timeout, schedule_timeout};
 pub use executor::stop_timeout;
 pub use experiment::{Alteration, Experiment, Turns};
-pub use journal::{HARM, SURVIVORS_HEALED, read_journal, read_journal_from};
+pub use journal::{HARM, SURVIVORS_HEALED, read_journal, read_journal_from, read_journal_without_episodes};
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::batch::run_batch;
 use crate::cluster::Cluster;
 use crate::deadlines::outage_timeout;
+use crate::episode::incidents::is_within;
 use crate::episode::load_end::LoadEnd;
 use crate::executor::Executor;
 use crate::experiment::Experiment;
@@ -258,7 +259,9 @@ impl Nemesis {
             let mut past = ScheduleState::new(&self.executor.plan);
             past.experiment = self.experiment.clone();
             let inherited = std::mem::take(&mut *self.inherited.lock());
+            self.expose_saved_damage(&inherited).await?;
             self.take_over(&inherited, &mut past).await?;
+            past.settle(&inherited);
             drop(inherited);
             tracing::info!("has taken over, after {}", history::count(past.episodes() as u64, "episode"));
             self.taken_over.set(()).ok();
@@ -304,15 +307,18 @@ impl Nemesis {
         open_checks.log_endings(&**cluster, windows).await
     }
 
-    /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of
-    /// them counts, and their turns are repeated.
-    async fn take_over(&self, journal: &Journal, past: &mut ScheduleState<'_>) -> Result<()> {
-        let Executor { plan, failures, .. } = &self.executor;
-        past.fault_budget.damaged.extend(plan.store.damaged_from_the_start());
-        let corrupt = plan.store.saved_with(plan::SavedDamage::Corruption);
+    async fn expose_saved_damage(&self, journal: &Journal) -> Result<()> {
+        let corrupt = self.executor.plan.store.saved_with(plan::SavedDamage::Corruption);
         if !corrupt.is_empty() && journal.episodes.is_empty() {
-            failures.expose(Hazard::Corruption, &corrupt).await?;
+            self.executor.failures.expose(Hazard::Corruption, &corrupt).await?;
         }
+        Ok(())
+    }
+
+    /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of
+    /// them counts, and their turns are repeated. The `journal` has the episodes that follow those of the `past`.
+    async fn take_over(&self, journal: &Journal, past: &mut ScheduleState<'_>) -> Result<()> {
+        past.fault_budget.damaged.extend(self.executor.plan.store.damaged_from_the_start());
         for batch in journal.batches() {
             let (first, mut episodes) = (past.episodes(), batch.episodes().to_vec());
             episodes.iter().for_each(|episode| self.executor.open(episode, past));
@@ -418,6 +424,9 @@ impl Nemesis {
                             std::mem::replace(&mut packed, first)..first,
                         )
                         .await?;
+                    }
+                    if past.episodes() >= past.settled_episodes() + journal::PAGE {
+                        self.last_batch(past).await?;
                     }
                 }
                 Some(false) => break,
@@ -536,7 +545,7 @@ impl Nemesis {
         let is_new = self.examined_incident.lock().replace(incident) != Some(incident);
         if !is_new
             || self.executor.finishing.is_cancelled()
-            || !self.executor.is_last_batch_within(incident).await?
+            || !is_within(&self.last_batch(past).await?, incident)
         {
             return Ok(false);
         }
@@ -544,10 +553,19 @@ impl Nemesis {
     }
 
     async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>, was_starved: bool) -> Result<()> {
-        // The scheduler has counted that batch, so it starts again from the journal.
-        let journal = self.executor.void_last_batch(was_starved).await?;
-        past.forget_episodes();
-        Box::pin(self.take_over(&journal, past)).await
+        let mut last = self.last_batch(past).await?;
+        self.executor.void(&mut last, past.settled_episodes(), was_starved).await?;
+        // The scheduler has counted that batch, so it starts again from before it.
+        past.rewind();
+        Box::pin(self.take_over(&last, past)).await
+    }
+
+    /// The journal with only its last batch. All earlier ones are settled in the `past`, and are never read again.
+    async fn last_batch(&self, past: &mut ScheduleState<'_>) -> Result<Journal> {
+        let mut journal = journal::read_journal_from(&self.executor.store, past.settled_episodes()).await?;
+        past.settle(&journal);
+        journal.episodes.drain(..journal.settled_episodes());
+        Ok(journal)
     }
 
     fn instant(&self, time: Time) -> Instant {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use adapters::Shard;
 use history::Time;
 use plan::Plan;
-use results::journal::{Covers, Ending, Episode, Injection};
+use results::journal::{Covers, Ending, Episode, Injection, Journal};
 
 use crate::deadlines::{MAX_RETRIES, min_fault_free};
 use crate::episode::action_trials::FirstActions;
@@ -19,11 +19,11 @@ use crate::executor::events::EventTally;
 use crate::experiment::Experiment;
 use crate::fault_budget::FaultBudget;
 use crate::schedule::early_jumps::shorten_early_jumps;
-use crate::schedule::{Scheduler, Situation, Turn, scheduler};
+use crate::schedule::{Copyable, Situation, Turn, copyable_scheduler};
 
 pub(crate) struct ScheduleState<'a> {
     plan: &'a Plan,
-    scheduler: Box<dyn Scheduler + 'a>,
+    scheduler: Box<dyn Copyable + 'a>,
     roles: PastRoles,
     turns: Turns,
     /// The shortest recovery so far, which is the best estimate of the next.
@@ -39,9 +39,11 @@ pub(crate) struct ScheduleState<'a> {
     /// Whether the store has not recovered from the last batch. No fault is injected until it has.
     pub stuck: bool,
     pub experiment: Arc<Experiment>,
+    /// What follows from the journal's first batches alone, which can no longer be voided.
+    settled: Option<Box<ScheduleState<'a>>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Turns {
     /// How many episodes have begun, and for how many different turns.
     episodes: usize,
@@ -72,7 +74,7 @@ impl<'a> ScheduleState<'a> {
     pub fn new(plan: &'a Plan) -> ScheduleState<'a> {
         let (roles, turns, recovery, fault_free, recovered, actions, events, fault_budget, stuck) =
             Default::default();
-        let scheduler = scheduler(plan);
+        let scheduler = copyable_scheduler(plan);
         ScheduleState {
             plan,
             scheduler,
@@ -87,13 +89,48 @@ impl<'a> ScheduleState<'a> {
             fault_budget,
             stuck,
             experiment: Arc::default(),
+            settled: None,
         }
     }
 
-    /// Forgets all that follows from the journal, so that it can be replayed.
-    pub fn forget_episodes(&mut self) {
-        let (events, experiment) = (std::mem::take(&mut self.events), self.experiment.clone());
-        *self = ScheduleState { events, experiment, ..ScheduleState::new(self.plan) };
+    /// The place in the journal to which [`rewind`](Self::rewind) goes back.
+    pub fn settled_episodes(&self) -> usize {
+        self.settled.as_ref().map_or(0, |settled| settled.episodes())
+    }
+
+    /// Moves that place to the last batch. The `journal` has the episodes from the old place on.
+    pub fn settle(&mut self, journal: &Journal) {
+        let settled = self.settled.get_or_insert_with(|| {
+            let mut first = ScheduleState::new(self.plan);
+            first.fault_budget.damaged.extend(self.plan.store.damaged_from_the_start());
+            Box::new(first)
+        });
+        for batch in journal.batches().take(journal.batches().count().saturating_sub(1)) {
+            batch.episodes().iter().for_each(|episode| settled.begin(episode));
+            batch.episodes().iter().for_each(|episode| settled.end(episode));
+            settled.end_batch(batch.last_to_end().ending.as_ref());
+        }
+    }
+
+    /// Forgets all that follows from the episodes that are not settled, so that those can be replayed.
+    pub fn rewind(&mut self) {
+        let settled = self.settled.take().unwrap_or_else(|| Box::new(ScheduleState::new(self.plan)));
+        *self = ScheduleState {
+            scheduler: settled.scheduler.copy(),
+            roles: settled.roles.clone(),
+            turns: settled.turns.clone(),
+            actions: settled.actions.clone(),
+            fault_budget: settled.fault_budget.clone(),
+            plan: self.plan,
+            recovery: settled.recovery,
+            fault_free: settled.fault_free,
+            recovered: settled.recovered,
+            idle: settled.idle,
+            stuck: settled.stuck,
+            events: std::mem::take(&mut self.events),
+            experiment: self.experiment.clone(),
+            settled: Some(settled),
+        };
     }
 
     /// How many have begun, which is the next one's place in the journal.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use history::{Interval, Time};
 use parking_lot::Mutex;
-use results::event_log::{EventLog, HealthEvent, LogError, RunEvent, ServiceEvent};
+use results::event_log::{EventLog, HealthEvent, LogError, LoggedEvent, RunEvent, ServiceEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -59,13 +59,14 @@ pub(crate) struct Paused {
 }
 
 impl Windows {
-    pub async fn new(
+    pub fn new(
         cluster: Arc<dyn Cluster>,
         log: Arc<dyn EventLog>,
+        logged: &[LoggedEvent],
         has_episodes: bool,
-    ) -> Result<Windows> {
+    ) -> Windows {
         let (mut inherited, mut stopped_waiting, mut is_first) = (None::<Inherited>, None, !has_episodes);
-        for logged in log.read(0).await? {
+        for logged in logged {
             let opened =
                 |is_awaited_by_action| Some(Inherited { opened: logged.during.from, is_awaited_by_action });
             match logged.event {
@@ -93,7 +94,7 @@ impl Windows {
             stopped_waiting,
             overdue_since: None,
         });
-        Ok(Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state })
+        Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state }
     }
 
     pub fn append(&self, during: Interval, event: ServiceEvent) {

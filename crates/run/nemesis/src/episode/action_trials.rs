@@ -16,9 +16,10 @@ use crate::executor::Executor;
 use crate::journal;
 
 /// The first confirmed use of each action, by its name and the group's.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct FirstActions(BTreeMap<(String, String), FirstUse>);
 
+#[derive(Clone)]
 struct FirstUse {
     /// The episode's place in the journal.
     number: usize,

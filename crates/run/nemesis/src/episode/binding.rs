@@ -30,7 +30,7 @@ pub(crate) struct Binding {
 }
 
 /// For each role that refers to the past, the time at which each node last fitted it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PastRoles(BTreeMap<(Role, NodeId), i64>);
 
 impl PastRoles {

@@ -26,7 +26,7 @@ impl Executor {
             drop(self.await_ready().await);
             return Ok(Examined::Restarted);
         }
-        let incidents = journal::read_journal(&self.store).await?.incidents;
+        let incidents = journal::read_journal_without_episodes(&self.store).await?.incidents;
         let undisturbed = incidents.iter().map(|incident| incident.at).fold(Time(i64::MIN), later);
         let watched = self.log_watched_since(undisturbed).await;
         self.windows.flush().await;

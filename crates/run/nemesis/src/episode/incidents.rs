@@ -33,27 +33,26 @@ impl Executor {
         self.machine_monitor.was_paused() && self.last_service.lock().is_none()
     }
 
-    /// Whether a fault lay wholly in an `incident` that was reported only after its batch, the last, had ended.
-    pub(crate) async fn is_last_batch_within(&self, incident: Interval) -> Result<bool> {
-        let journal = journal::read_journal(&self.store).await?;
-        let Some(batch) = journal.batches().next_back() else { return Ok(false) };
-        let last = batch.last_to_end();
-        let mut windows = last.faults.iter().filter_map(|fault| fault.window);
-        Ok(matches!(last.ending, Some(Ending::Recovered(_)))
-            && windows.any(|it| incident.from.0 <= it.from.0 && it.until.0 <= incident.until.0))
-    }
-
-    /// Voids the episodes that ended with the last recovery of the whole store, and returns the journal.
-    pub(crate) async fn void_last_batch(&self, was_starved: bool) -> Result<Journal> {
-        let mut journal = journal::read_journal(&self.store).await?;
-        let last = journal.batches().next_back().and_then(|batch| batch.last_to_end().ending.clone());
-        for (number, episode) in journal.episodes.iter_mut().enumerate() {
-            if episode.ending == last && matches!(last, Some(Ending::Recovered(_))) {
+    /// Voids the episodes of the `last` batch that ended with the recovery of the whole store. The batch begins at the place
+    /// `first` in the journal.
+    pub(crate) async fn void(&self, last: &mut Journal, first: usize, was_starved: bool) -> Result<()> {
+        let ending = last.batches().next_back().and_then(|batch| batch.last_to_end().ending.clone());
+        for (number, episode) in (first..).zip(&mut last.episodes) {
+            if episode.ending == ending && matches!(ending, Some(Ending::Recovered(_))) {
                 episode.ending = Some(Ending::Interrupted(self.cluster.now().latest));
                 episode.was_starved = was_starved;
                 journal::write_episode(&self.store, number, episode).await?;
             }
         }
-        Ok(journal)
+        Ok(())
     }
+}
+
+/// Whether a fault lay wholly in an `incident` that was reported only after its batch, the `last`, had ended.
+pub(crate) fn is_within(last: &Journal, incident: Interval) -> bool {
+    let Some(batch) = last.batches().next_back() else { return false };
+    let last = batch.last_to_end();
+    let mut windows = last.faults.iter().filter_map(|fault| fault.window);
+    matches!(last.ending, Some(Ending::Recovered(_)))
+        && windows.any(|it| incident.from.0 <= it.from.0 && it.until.0 <= incident.until.0)
 }

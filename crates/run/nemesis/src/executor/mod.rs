@@ -106,9 +106,9 @@ impl Executor {
         let Journal { episodes, incidents, given_up, .. } = journal;
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
         let leaders = Arc::new(Leaders::new(&plan, cluster.clone()));
-        let failures = Failures::new(&plan, cluster.clone(), log.clone(), leaders.clone());
-        let (failures, desired) =
-            (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
+        let logged = log.read_all().await?;
+        let failures = Failures::new(&plan, cluster.clone(), log.clone(), &logged, leaders.clone());
+        let (failures, desired) = (Arc::new(failures), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
         if !journal.incidents.is_empty() {
             // A predecessor may have been lost before it found the store ready again.
@@ -143,14 +143,14 @@ impl Executor {
                 last_seen,
                 store.active_time(),
             ),
-            windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
+            windows: Windows::new(cluster.clone(), log.clone(), &logged, !episodes.is_empty()),
             leaders,
             network: Network::of(&plan),
             evidence: EvidenceKeeper::new(cluster.clone(), &plan),
             bursts: Bursts::of(&plan),
             idleness: Idleness::default(),
             is_extension_spent: AtomicBool::new(false),
-            open_checks: OpenChecks::of(log.read(0).await?),
+            open_checks: OpenChecks::of(logged),
             plan,
             store,
             late_recoveries: Default::default(),

@@ -26,6 +26,7 @@ const PERIODS: (u32, u32) = (5, 30);
 /// The stream of random numbers, which no other scheduler uses.
 const STREAM: u64 = 0xa6 << 56;
 
+#[derive(Clone)]
 pub(super) struct Ageing<'a, S> {
     plan: &'a Plan,
     scheduler: S,

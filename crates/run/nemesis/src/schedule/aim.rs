@@ -28,6 +28,7 @@ impl Aim {
 }
 
 /// The endless sequence of aims for one kind of fault.
+#[derive(Clone)]
 pub(crate) struct Aims {
     /// The first round's remaining aims, with the next one last.
     required: Vec<Aim>,
@@ -100,6 +101,7 @@ fn for_each_action(plan: &Plan, aims: &[Aim]) -> Vec<Aim> {
 }
 
 /// Yields each item once, in a random order, before it repeats any.
+#[derive(Clone)]
 struct ShuffledCycle<T> {
     items: Vec<T>,
     left: Vec<T>,

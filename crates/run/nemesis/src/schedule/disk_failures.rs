@@ -71,7 +71,7 @@ type Failed = Option<(DiskOperation, Vec<String>)>;
 
 /// For each failure that a store has met, twice the times that it was still running at the heal, less the other times. It may
 /// mishandle a failure in only one role, or only one file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Reactions(BTreeMap<Failed, i32>);
 
 impl Reactions {

@@ -25,7 +25,7 @@ const CALIBRATION_LIMIT: Duration = Duration::from_secs(15);
 /// At least how long a node takes to do what it does as it starts.
 const SHORTEST_START: Duration = Duration::from_millis(300);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Knowledge {
     elections: Vec<Duration>,
     first_election: Option<Duration>,

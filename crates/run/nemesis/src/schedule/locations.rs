@@ -25,6 +25,7 @@ const EPISODES_BETWEEN: u32 = 3;
 /// The names of these scripts begin with it.
 const NAME: &str = "outage: ";
 
+#[derive(Clone)]
 pub(super) struct Locations<'a, S> {
     plan: &'a Plan,
     scheduler: S,

@@ -61,6 +61,22 @@ pub trait Scheduler: Send + Sync {
     fn observe(&mut self, episode: &Episode);
 }
 
+/// A scheduler that can be copied, so that a batch can be taken back without showing every episode to a new one.
+pub(crate) trait Copyable: Scheduler {
+    fn copy<'a>(&self) -> Box<dyn Copyable + 'a>
+    where
+        Self: 'a;
+}
+
+impl<S: Scheduler + Clone> Copyable for S {
+    fn copy<'a>(&self) -> Box<dyn Copyable + 'a>
+    where
+        Self: 'a,
+    {
+        Box::new(self.clone())
+    }
+}
+
 /// One script, and what is needed to run it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Turn {
@@ -96,6 +112,10 @@ impl Turn {
 
 /// The scheduler that `plan` asks for.
 pub fn scheduler(plan: &Plan) -> Box<dyn Scheduler + '_> {
+    copyable_scheduler(plan)
+}
+
+pub(crate) fn copyable_scheduler(plan: &Plan) -> Box<dyn Copyable + '_> {
     match plan.faults.scheduler {
         Strategy::Search => {
             Box::new(Owed::after(Locations::among(Ageing::among(Search::new(plan), plan), plan), plan))

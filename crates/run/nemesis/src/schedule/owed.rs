@@ -15,6 +15,7 @@ use super::{Schedule, Scheduler, Situation, Turn};
 /// After this many faults for one group or target, the run is left as it is.
 const MAX_TRIES: u64 = 4;
 
+#[derive(Clone)]
 pub(super) struct Owed<'a, S> {
     plan: &'a Plan,
     scheduler: S,

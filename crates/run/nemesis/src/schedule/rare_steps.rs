@@ -17,7 +17,7 @@ const WAITS_A_TRY: f64 = 8.0;
 /// Each kind is tried again after so many episodes.
 const EPISODES_A_ROUND: f64 = 60.0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RareSteps {
     /// By kind of file operation that is not routine, how often it has occurred, and how often a crash has followed it.
     kinds: BTreeMap<String, (u32, f64)>,

@@ -16,6 +16,7 @@ const MIN_WRITING_TIME: Duration = Duration::from_millis(300);
 /// Lets the restore's step overlap a request.
 const STEP_LENGTH: Duration = Duration::from_millis(200);
 
+#[derive(Clone)]
 pub(super) struct Restores<'a> {
     plan: &'a Plan,
     /// Each excuses at least as much as the one that the verdict will see.

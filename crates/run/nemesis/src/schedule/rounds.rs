@@ -24,6 +24,7 @@ use super::{Scheduler, Situation, Turn};
 const MAX_AT_ONCE: usize = 3;
 
 /// Follows a [`Schedule`].
+#[derive(Clone)]
 pub(super) struct Rounds<'a> {
     due: Option<Turn>,
     later: Schedule<'a>,
@@ -48,6 +49,7 @@ impl Scheduler for Rounds<'_> {
     }
 }
 
+#[derive(Clone)]
 pub struct Schedule<'a> {
     plan: &'a Plan,
     /// The kinds that each round has.

@@ -36,6 +36,7 @@ enum Stream {
     LeadersInTurn,
 }
 
+#[derive(Clone)]
 pub(super) struct Search<'a> {
     plan: &'a Plan,
     rounds: Rounds<'a>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use adapters::Shard;
 use history::{Interval, Restore, Time};
 use plan::{BACKUP, Fault, FaultKind, Overrides, Plan};
-use results::journal::Ending;
+use results::journal::{Ending, Episode, Journal};
 use sandbox::Evidence;
 
 use super::ScheduleState;
@@ -72,5 +72,43 @@ fn every_drawn_schedule_has_a_restore_with_values_to_keep_and_hides_no_kind() {
             let is_shown = of_kind.any(|(_, window)| restores.iter().all(|it| !it.hides(*window, lag)));
             assert!(is_shown, "every {kind} is hidden with {context}");
         }
+    }
+}
+
+#[test]
+fn a_state_that_is_settled_in_steps_and_rewound_is_that_of_a_whole_replay() {
+    let text = "seed = 3
+        store = { nodes = 5, port = 1, command = ['db'], adapter.kind = 'refstore' }
+        faults.kinds = ['kill', 'pause', 'partition', 'clock-jump']";
+    let plan = Plan::parse(text, Path::new("test.toml"), &Overrides::default()).unwrap();
+    let shards = [Shard { nodes: plan.store.node_ids().collect(), leader: plan.store.node_ids().next() }];
+    let situation = Situation::alone(Duration::from_secs(3600), &shards);
+    let replay = |state: &mut ScheduleState, episode: &Episode| {
+        state.begin(episode);
+        state.end(episode);
+        state.end_batch(episode.ending.as_ref());
+    };
+    let (mut whole, mut rewound, mut episodes) =
+        (ScheduleState::new(&plan), ScheduleState::new(&plan), Vec::new());
+    for number in 0..40 {
+        let now = Time(0) + Duration::from_secs(number);
+        let (mut episode, _) = whole.bind(&whole.propose(&situation).unwrap(), &shards, now);
+        episode.ending = Some(Ending::Recovered(now + Duration::from_millis(500 - number)));
+        replay(&mut rewound, &episode);
+        if number % 7 > 4 {
+            episode.ending = Some(Ending::Interrupted(now));
+            let unsettled = [&episodes[rewound.settled_episodes()..], &[episode.clone()]].concat();
+            rewound.settle(&Journal { episodes: unsettled, ..Journal::default() });
+            rewound.rewind();
+            assert_eq!(rewound.episodes(), episodes.len());
+            replay(&mut rewound, &episode);
+        }
+        replay(&mut whole, &episode);
+        episodes.push(episode);
+        let next = |state: &ScheduleState| {
+            let episode = state.bind(&state.propose(&situation).unwrap(), &shards, now).0;
+            (episode, state.last_window(), state.time_for_faults(Duration::MAX))
+        };
+        assert_eq!(next(&rewound), next(&whole));
     }
 }

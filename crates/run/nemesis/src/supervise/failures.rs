@@ -14,7 +14,7 @@ use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{FaultKind, Plan};
 use results::Harm;
-use results::event_log::{EventLog, Hazard, IncidentKind, LogError, ProcessEvent, RunEvent};
+use results::event_log::{EventLog, Hazard, IncidentKind, LogError, LoggedEvent, ProcessEvent, RunEvent};
 use results::journal::Nodes;
 use sandbox::{Condition, Exit, State, Status};
 use tokio::time::{Instant, timeout};
@@ -56,15 +56,16 @@ struct Starts {
 }
 
 impl Failures {
-    /// Continues from what the predecessors logged.
-    pub async fn new(
+    /// Continues from what the predecessors `logged`.
+    pub fn new(
         plan: &Plan,
         cluster: Arc<dyn Cluster>,
         log: Arc<dyn EventLog>,
+        logged: &[LoggedEvent],
         leaders: Arc<Leaders>,
-    ) -> Result<Failures, LogError> {
-        let timeline = Timeline::of(plan, &log.read(0).await?);
-        Ok(Failures {
+    ) -> Failures {
+        let timeline = Timeline::of(plan, logged);
+        Failures {
             budget: Mutex::new((timeline.kills().damaged().clone(), timeline.kills().killed().clone())),
             timeline: Mutex::new(timeline),
             starts: Mutex::new(Starts {
@@ -79,7 +80,7 @@ impl Failures {
             cluster,
             log,
             leaders,
-        })
+        }
     }
 
     pub fn summary(&self) -> FailureSummary {
