@@ -1,6 +1,7 @@
 //! The facts that decide whether the store is blamed for a violation or a failure.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use history::{Anomaly, NodeId, Time};
 use results::event_log::LoggedEvent;
@@ -59,7 +60,10 @@ impl Circumstances {
     }
 
     pub(crate) fn add_to(self, facts: &mut Facts) {
-        let mut all = Circumstances::of(facts);
+        // A night's journal and events are too large to copy.
+        let (journal, log) = (take(&mut facts.journal), take(&mut facts.log));
+        let mut all = Circumstances { journal, ..Circumstances::of(facts) };
+        facts.log = log;
         all.add(self);
         let Circumstances {
             load,

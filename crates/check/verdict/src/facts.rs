@@ -125,33 +125,38 @@ pub struct Event {
 
 impl Facts {
     /// Adds events that come from elsewhere than the record, unless the log has them.
-    pub fn add_events(&mut self, events: Vec<LoggedEvent>) {
+    pub fn add_events(&mut self, mut events: Vec<LoggedEvent>) {
+        events.retain(|logged| !logged.repeats_episode());
         let events = missing_from(&self.log, events);
         self.unrecorded.extend(events.iter().cloned());
         self.log.extend(events);
     }
 
-    /// Takes the log from `record`, and keeps the events that it lacks.
-    pub fn read_events(&mut self, record: &Record) -> Result<()> {
-        let mut log = Vec::new();
-        let gaps = record.each_event(|json| LoggedEvent::from_json(json).map(|event| log.push(event)));
+    /// Takes the log from `record`, and keeps the events that it lacks. Returns how many it has of each source.
+    pub fn read_events(&mut self, record: &Record) -> Result<BTreeMap<String, usize>> {
+        let (mut log, mut counts, is_sealed) = (Vec::new(), BTreeMap::new(), record.manifest().is_some());
+        let gaps = record.each_event(|json| {
+            let logged = LoggedEvent::from_json(json)?;
+            *counts.entry(logged.source.clone()).or_default() += 1;
+            log.extend((!is_sealed || !logged.repeats_episode()).then_some(logged));
+            serde_json::Result::Ok(())
+        });
         self.log_gaps = Some(gaps.context(
             "the record has an event that this version of Faultline does not know; use the version that wrote it",
         )?);
-        if record.manifest().is_none() {
+        if !is_sealed {
             self.add_prefix(&log);
+            log.retain(|logged| !logged.repeats_episode());
         }
         let mut others = std::mem::replace(&mut self.log, log);
         others.append(&mut self.unrecorded);
         self.add_events(others);
-        Ok(())
+        Ok(counts)
     }
 
     /// These facts, with the events that `other` has read.
-    pub fn with_events_of(self, other: &Facts) -> Facts {
-        let (log, log_gaps, unrecorded) =
-            (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
-        Facts { log, log_gaps, unrecorded, prefix: other.prefix.clone(), ..self }
+    pub fn with_events_of(self, Facts { log, log_gaps, unrecorded, prefix, .. }: Facts) -> Facts {
+        Facts { log, log_gaps, unrecorded, prefix, ..self }
     }
 
     /// Whether the run was ended early on purpose, by a cancellation or at its first violation. It then lacks evidence, such
@@ -269,7 +274,9 @@ impl Facts {
 /// Each of the `events` that `log` lacks, once.
 pub(crate) fn missing_from(log: &[LoggedEvent], mut events: Vec<LoggedEvent>) -> Vec<LoggedEvent> {
     if !events.is_empty() {
-        let mut known: HashSet<_> = log.iter().map(LoggedEvent::to_json).collect();
+        let times = HashSet::<_>::from_iter(events.iter().map(|event| event.during.until.0));
+        let alike = log.iter().filter(|logged| times.contains(&logged.during.until.0));
+        let mut known: HashSet<_> = alike.map(LoggedEvent::to_json).collect();
         events.retain(|event| known.insert(event.to_json()));
     }
     events

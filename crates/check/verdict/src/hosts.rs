@@ -60,6 +60,12 @@ impl Hosts {
         }
     }
 
+    /// Leaves only where the nodes are and when each machine was checked. Returns the problems of each machine that has any.
+    pub fn take_problems(&mut self) -> BTreeMap<String, Vec<HostProblem>> {
+        let unhealthy = self.0.iter_mut().filter(|(_, host)| !host.problems.is_empty());
+        unhealthy.map(|(machine, host)| (machine.clone(), std::mem::take(&mut host.problems))).collect()
+    }
+
     pub fn has_problem(&self, machine: &str) -> bool {
         self.0.get(machine).is_some_and(|host| !host.problems.is_empty())
     }

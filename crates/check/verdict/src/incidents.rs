@@ -49,7 +49,7 @@ impl Facts {
     }
 
     pub(crate) fn incident_spans(&self) -> Spans {
-        self.account().lost().clone()
+        self.incidents().iter().map(Incident::during).collect()
     }
 }
 

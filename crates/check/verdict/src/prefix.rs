@@ -5,6 +5,7 @@
 //! last mark whose events can all be read. The facts that only a pass needs are not repeated, since a prefix never passes.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use history::{Interval, Time};
 use record::{Prefix, StreamId};
@@ -15,7 +16,10 @@ use crate::{Circumstances, Facts, Load};
 
 /// The latest [`ControlEvent`] about each subject. The controller keeps one too, to know what it has yet to log.
 #[derive(Debug, Default)]
-pub struct LoggedFacts(BTreeMap<Subject, ControlEvent>);
+pub struct LoggedFacts {
+    latest: BTreeMap<Subject, ControlEvent>,
+    forgotten_episodes: usize,
+}
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -55,14 +59,19 @@ impl LoggedFacts {
             ControlEvent::Restoring(_) => Subject::Restoring,
             ControlEvent::PrefixEnds { .. } => return true,
         };
-        self.0.insert(subject, event.clone()).as_ref() != Some(event)
+        self.latest.insert(subject, event.clone()).as_ref() != Some(event)
     }
 
-    /// How many of the journal's first episodes are logged with their endings, and so will not change.
-    pub fn ended_episodes(&self) -> usize {
-        let episodes = self.0.range(Subject::Episode(0)..=Subject::Episode(usize::MAX));
-        let has_ended = |event: &ControlEvent| matches!(event, ControlEvent::Episode { episode, .. } if episode.ending.is_some());
-        episodes.take_while(|(_, event)| has_ended(event)).count()
+    /// Forgets the journal's first episodes that are logged with their endings, and so are not logged again. Returns how many
+    /// there have been.
+    pub fn forget_ended_episodes(&mut self) -> usize {
+        while let Entry::Occupied(next) = self.latest.entry(Subject::Episode(self.forgotten_episodes))
+            && matches!(next.get(), ControlEvent::Episode { episode, .. } if episode.ending.is_some())
+        {
+            next.remove();
+            self.forgotten_episodes += 1;
+        }
+        self.forgotten_episodes
     }
 }
 
@@ -73,7 +82,7 @@ impl Facts {
         let is_within =
             |logged: &&LoggedEvent| logged.during.from == start && logged.during.until.0 <= until.0;
         let (mut known, mut streams) = (Circumstances::default(), Vec::new());
-        for event in LoggedFacts::of(recorded.iter().filter(is_within)).0.into_values() {
+        for event in LoggedFacts::of(recorded.iter().filter(is_within)).latest.into_values() {
             match event {
                 ControlEvent::Stream(listed) => streams.push(listed),
                 ControlEvent::Progress { load_ended, healed, drained_without, harm } => {

@@ -1,7 +1,7 @@
 //! The files of a run.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{BufWriter, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -18,7 +18,8 @@ use crate::migration::{self, Version};
 use crate::rules::hidden_messages;
 use crate::segments::MAX_SEGMENTS;
 use crate::{
-    Analysis, Circumstances, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures,
+    Analysis, Circumstances, Facts, RunResult, Series, Violation, log_excerpt, shallow_json, signatures,
+    store_failures,
 };
 
 const FACTS: &str = "facts.json";
@@ -164,7 +165,7 @@ impl RunDir {
     /// reports that.
     pub fn read_events(&self, facts: &mut Facts) -> Result<()> {
         match Record::open(&self.record()) {
-            Ok(record) => facts.read_events(&record.of_run(&facts.run)),
+            Ok(record) => facts.read_events(&record.of_run(&facts.run)).map(drop),
             Err(_) => Ok(()),
         }
     }
@@ -178,9 +179,9 @@ impl RunDir {
         self.read(FACTS).is_ok_and(|Problems { problems }| problems.contains(&Problem::NoResult))
     }
 
-    /// What [`save_confirmed`](Self::save_confirmed) last saved, if anything.
+    /// What a [`ConfirmedFile`](crate::ConfirmedFile) last saved, if anything.
     pub fn confirmed(&self) -> ConfirmedSoFar {
-        self.read_with(CONFIRMED, migration::read_confirmed).unwrap_or_default()
+        self.read_with(CONFIRMED, ConfirmedSoFar::from_file).unwrap_or_default()
     }
 
     /// Whether the drain may have missed a message that the store still holds, so that its absence is no loss.
@@ -207,11 +208,11 @@ impl RunDir {
             self.write(SCHEDULE, facts.journal.replay(&facts.plan, load.start).to_toml()?.as_bytes())?;
         }
         CheckSettings { model: facts.checked_model(), drained: facts.drained }.save(&self.folder)?;
-        self.write(FACTS, &json(facts)?)
-    }
-
-    pub fn save_confirmed(&self, so_far: &ConfirmedSoFar) -> Result<()> {
-        self.write(CONFIRMED, &json(so_far)?)
+        let path = self.folder.join(FACTS);
+        let write = |draft: Draft| {
+            shallow_json::write(BufWriter::new(draft.file()), facts).and_then(|()| draft.commit())
+        };
+        Draft::of(&path).and_then(write).with_context(|| format!("can't write {}", path.display()))
     }
 
     /// For a run whose last facts are saved, since those hold the same.
@@ -290,8 +291,4 @@ impl RunDir {
 pub fn write_derived(folder: &Path, name: &str, text: &str) -> Result<()> {
     let path = folder.join(name);
     Draft::replace(&path, text.as_bytes()).with_context(|| format!("can't write {}", path.display()))
-}
-
-fn json(value: &impl Serialize) -> Result<Vec<u8>> {
-    Ok([serde_json::to_vec_pretty(value)?, b"\n".into()].concat())
 }

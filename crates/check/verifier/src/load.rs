@@ -109,8 +109,10 @@ impl LoadCheck {
         };
         let mut coverage = None;
         if let Some((Facts { plan, journal, unrecorded: mut log }, load)) = facts.zip(load) {
-            Record::in_run_folder(dir)?
-                .each_event(|json| LoggedEvent::from_json(json).map(|event| log.push(event)))?;
+            Record::in_run_folder(dir)?.each_event(|json| {
+                LoggedEvent::from_json(json)
+                    .map(|event| log.extend((!event.repeats_episode()).then_some(event)))
+            })?;
             let mut periods = Periods::of(&plan, load, &journal, &log);
             periods.windows.retain(|_| has_obligations);
             coverage = Some(Coverage::new(periods, plan, journal));

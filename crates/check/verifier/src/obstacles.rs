@@ -60,7 +60,10 @@ pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
     let Facts { plan, harm, problems, failed_first_start, journal, unrecorded: mut events, client_failures } =
         facts.with_context(|| path.display().to_string())?;
     (Record::in_run_folder(dir).unwrap_or_default())
-        .each_event(|json| LoggedEvent::from_json(json).map(|event| events.push(event)))
+        .each_event(|json| {
+            LoggedEvent::from_json(json)
+                .map(|event| events.extend((!event.repeats_episode()).then_some(event)))
+        })
         .context("the record has an event that this version does not know; use the version that wrote it")?;
 
     if let Some(harm) = &harm {

@@ -15,7 +15,6 @@ use results::event_log::{IncidentKind, LoggedEvent, RunEvent};
 use results::incidents::Incident;
 use tokio::time::{Instant, timeout};
 
-use crate::known_account::KnownAccount;
 use crate::run::Run;
 
 /// How long after a role answers again its heartbeat may be seen.
@@ -43,9 +42,8 @@ impl Run {
     /// Adds every event that some process has flushed by now.
     pub(crate) async fn read_account(&self) -> Result<()> {
         let first = self.known_account.lock().read;
-        let events = self.log.read(first).await?;
-        self.note_events(&events);
-        self.known_account.lock().read = first + events.len();
+        let (events, read) = self.log.read_where(first, Account::depends_on).await?;
+        self.note_events(&events, read);
         Ok(())
     }
 
@@ -60,14 +58,13 @@ impl Run {
             || !time.pauses(self.known_account.lock().logged_pauses).is_empty()
     }
 
-    pub(crate) fn note_events(&self, events: &[LoggedEvent]) {
-        let KnownAccount { account, events: known, seen, .. } = &mut *self.known_account.lock();
-        let is_new = |logged: &&LoggedEvent| Account::depends_on(logged) && seen.insert(logged.to_json());
-        let before = known.len();
-        known.extend(events.iter().filter(is_new).cloned());
-        if known.len() > before {
-            *account = Arc::new(Account::of(known));
+    /// With these `events`, the account has had the first so many that were `read`.
+    pub(crate) fn note_events(&self, events: &[LoggedEvent], read: usize) {
+        let known = &mut *self.known_account.lock();
+        if events.iter().any(Account::depends_on) {
+            Arc::make_mut(&mut known.account).add(events);
         }
+        known.read = known.read.max(read);
     }
 
     /// Returns false, and logs nothing, if no clock has answered recently.
@@ -89,7 +86,7 @@ impl Run {
 
     pub(crate) fn log_to_account(&self, during: Interval, event: RunEvent) {
         self.log.append(during, event.clone());
-        self.note_events(&[LoggedEvent { source: self.context.name.to_string(), during, event }]);
+        self.note_events(&[LoggedEvent { source: self.context.name.to_string(), during, event }], 0);
     }
 
     pub(crate) async fn flush_events(&self) -> Result<()> {

@@ -20,7 +20,7 @@ use crate::{Mode, fallback};
 /// How long the nemesis may take to make its events durable, and then the copies to be saved.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOK_RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A broken store may fail all the time, and each save reads the run's whole journal.
+/// A broken store may fail all the time, and each save syncs a file on two machines.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure is dated late by up to twice its clock's skew bound, and a check of health early by as much.
 const SKEW_BOUNDS_BEFORE_CHECK: u32 = 4;

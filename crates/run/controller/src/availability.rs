@@ -15,6 +15,8 @@ use verdict::{LiveQuestions, ServiceAnswers};
 
 use crate::placement::Slot;
 use crate::run::{Run, driver_crashes};
+use crate::whole_reads::WholeReads;
+use crate::world::on_other_thread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a wait is judged. The drivers' last events about it may follow the nemesis's.
@@ -24,28 +26,39 @@ impl Run {
     /// Returns once the checkers have caught up with the last wait that could have been missed.
     pub(crate) async fn missed_recoveries(&self) -> Result<Vec<StoreFailure>> {
         let facts = self.facts().await?;
-        let Some(questions) = LiveQuestions::of(&facts) else { return Ok(Vec::new()) };
+        let (questions, facts) = on_other_thread(move || Ok((LiveQuestions::of(&facts), facts))).await?;
+        let Some(questions) = questions else { return Ok(Vec::new()) };
         let request = live_check::Served { waits: questions.waits.clone(), as_of: questions.as_of };
         let shares = Slot::all(RoleKind::Checker, &facts.plan)
             .map(|checker| self.roles.ask(checker, &request, LONG_CALL_TIMEOUT));
         let mut answers = ServiceAnswers::default();
         try_join_all(shares).await?.into_iter().for_each(|(_, share)| answers.merge(share));
-        Ok(questions.missed(&facts, answers))
+        on_other_thread(move || Ok(questions.missed(&facts, answers))).await
     }
 
     /// Keeps the live view's misses up to date. Nothing else depends on that, so an error only delays it.
     pub(crate) async fn watch_availability(&self) -> Infallible {
         let is_watched = |logged: &LoggedEvent| logged.event == RunEvent::Health(HealthEvent::ClusterWatched);
-        let (mut known, mut times_left) = (0, 0);
+        let is_hang =
+            |logged: &LoggedEvent| matches!(logged.event, RunEvent::Reply(ReplyEvent::Unanswered { .. }));
+        let (mut known, mut times_left, mut has_new_hang) = (0, 0, false);
+        let (mut for_misses, mut for_hangs) = (WholeReads::default(), WholeReads::default());
         while self.phase() < Phase::Checking {
             sleep(POLL_INTERVAL).await;
-            let events = self.log.read(known).await.unwrap_or_default();
-            known += events.len();
-            self.note_events(&events);
-            self.note_hangs(&events).await;
+            let events;
+            (events, known) = self
+                .log
+                .read_where(known, |logged| !logged.repeats_episode())
+                .await
+                .unwrap_or((Vec::new(), known));
+            self.note_events(&events, known);
+            has_new_hang |= events.iter().any(is_hang);
+            if has_new_hang && for_hangs.admit(self.loaded()) {
+                has_new_hang = self.note_hangs().await.is_err();
+            }
             self.note_lost_replies(&events).await;
             times_left = if events.iter().any(is_watched) { TIMES_JUDGED } else { times_left };
-            if times_left > 0 {
+            if times_left > 0 && for_misses.admit(self.loaded()) {
                 match self.missed_recoveries().await {
                     Ok(missed) => (self.reports().missed, times_left) = (missed, times_left - 1),
                     Err(error) => debug!("can't judge the store's recovery yet: {error:#}"),
@@ -64,11 +77,10 @@ impl Run {
     }
 
     /// An adapter that hung with no fault to explain it may be stuck at a damaged reply.
-    async fn note_hangs(&self, events: &[LoggedEvent]) {
-        if events.iter().any(|logged| matches!(logged.event, RunEvent::Reply(ReplyEvent::Unanswered { .. })))
-            && let Ok(facts) = self.facts().await
-        {
-            self.reports().unexplained_hang = verdict::unexplained_hangs(&facts).into_iter().next();
-        }
+    async fn note_hangs(&self) -> Result<()> {
+        let facts = self.facts().await?;
+        let reasons = on_other_thread(move || Ok(verdict::unexplained_hangs(&facts))).await?;
+        self.reports().unexplained_hang = reasons.into_iter().next();
+        Ok(())
     }
 }

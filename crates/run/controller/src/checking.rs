@@ -134,7 +134,7 @@ impl Run {
             }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
-        let mut facts = self.last_facts(&facts).await?;
+        let mut facts = self.last_facts(facts).await?;
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
         if !result.failures_to_attach().is_empty() || !result.run_verdict.violations().is_empty() {
             self.gather_failed_nodes(result.failures_to_attach()).await;
@@ -219,10 +219,11 @@ impl Run {
         if let Some(manifest) = manifest.filter(|_| self.run_spec.mode == Mode::Fleet) {
             self.world.collect_events(manifest, &self.run_dir.record()).await?;
         }
-        let mut facts = Facts { log: self.world.known_events(), ..self.facts_without_events().await? };
+        let mut facts = self.facts_without_events().await?;
         let record = blocking(|| Record::open(&self.run_dir.record())).unwrap_or_default();
         let record = manifest.cloned().into_iter().fold(record, Record::sealed_by);
-        blocking(|| facts.read_events(&record))?;
+        let recorded = blocking(|| facts.read_events(&record))?;
+        blocking(|| facts.add_events(self.world.known_events(&recorded)));
         Ok(facts)
     }
 
@@ -252,7 +253,9 @@ impl Run {
         }
     }
 
-    async fn last_facts(&self, sealed: &Facts) -> Result<Facts> {
+    async fn last_facts(&self, mut sealed: Facts) -> Result<Facts> {
+        // The journal is read again, and a night's is too large to hold twice.
+        sealed.journal = Default::default();
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
         let (answers, usage, hosts, collected, ()) = tokio::join!(

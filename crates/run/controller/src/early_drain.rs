@@ -28,6 +28,8 @@ const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 const LONGEST_CLOCK_WAIT: Duration = Duration::from_secs(10);
 /// The fault journal is read for such queues during at most one part in so many of the time.
 const JOURNAL_READING_SHARE: u32 = 20;
+/// The run's state must fit in one value of the coordination store. The losses of other queues are left to the last drain.
+const QUEUES_KEPT: usize = 4096;
 
 impl Run {
     pub(crate) async fn drain_overdue_queues(&self) -> Result<()> {
@@ -37,7 +39,8 @@ impl Run {
         let began = self.context.active_time().stopwatch();
         let outcome = self.while_settled(SuspensionCause::EarlyDrain, self.find_losses()).await;
         let lost = outcome.as_ref().cloned().unwrap_or_default();
-        self.update_state(|state| state.drained_at.clone_from(&lost)).await?;
+        self.update_state(|state| state.drained_at = lost.clone().into_iter().take(QUEUES_KEPT).collect())
+            .await?;
         info!(
             "the load was suspended for {:.1?}, and {} lost a message",
             began.elapsed(),
@@ -108,9 +111,9 @@ impl Run {
             return Ok(None);
         }
         let (now, began) = (self.stamp().await?, Instant::now());
-        let journal = nemesis::read_journal(&self.store).await?;
+        let hidden_until = self.known_journal.lock().await.hidden_until(&self.store, now).await?;
         let reading_time = began.elapsed();
-        let hidden_until = verdict::hidden_until(&journal, Some(now)).filter(|until| until.0 > now.0);
+        let hidden_until = hidden_until.filter(|until| until.0 > now.0);
         let clock_wait = hidden_until.map_or(Duration::ZERO, |until| until.since(now));
         if clock_wait > LONGEST_CLOCK_WAIT {
             sleep(reading_time * JOURNAL_READING_SHARE).await;

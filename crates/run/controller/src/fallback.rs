@@ -6,19 +6,22 @@
 
 use std::convert::Infallible;
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use agent::archive::SUPERSEDED;
 use anyhow::{Context, Result, ensure};
 use coordination::{Coordinator, Dir, Key, MachineName, Revision, RoleContext};
 use live_check::Confirmed;
+use parking_lot::Mutex;
 use results::event_log::{EventLog, LoggedEvent, RunEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
-use verdict::{ConfirmedSoFar, RunDir};
+use verdict::{Addition, ConfirmedFile, ConfirmedSoFar, RunDir};
 
 use crate::run::{ENDED, read_circumstances};
+use crate::whole_reads::read_if_answered;
 use crate::world::on_other_thread;
 use crate::{LEADER_KEY, Mode, RunSpec, WORK};
 
@@ -29,7 +32,7 @@ const COPY_RECEIPTS: Dir<Revision> = Dir::new("copies/failures");
 
 /// An excuse may be journalled after the violation that it explains, so the copy is refreshed this often.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-/// A night's journal is large, so the pause is at least this many times as long as the read took, up to a limit.
+/// The first refresh reads the whole run, and a busy host may be slow with any. So the pause is at least this many times as long as the read took, up to a limit.
 const PAUSE_PER_READ: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const EVENTS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,9 +41,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on this machine's disk.
 pub(crate) struct SavedCopy<'a> {
-    run_dir: RunDir,
+    file: Arc<Mutex<ConfirmedFile>>,
     machine: &'a MachineName,
-    saved: ConfirmedSoFar,
+    /// As the file has it.
+    clocks_are_suspect: bool,
     answered: Option<Revision>,
 }
 
@@ -73,7 +77,8 @@ pub(crate) async fn keep_copy(
     // A predecessor may have saved events that the recorders have since lost.
     let so_far = Some(run_dir.confirmed()).filter(|earlier| earlier.segments_ended == segments_ended);
     let so_far = watch::Sender::new(ConfirmedSoFar { segments_ended, ..so_far.unwrap_or_default() });
-    let copy = SavedCopy { run_dir, machine: &context.machine, saved: Default::default(), answered: None };
+    let file = Arc::new(Mutex::new(ConfirmedFile::in_folder(&run_dir)));
+    let copy = SavedCopy { file, machine: &context.machine, clocks_are_suspect: false, answered: None };
     remember_violations(&context.store, log, &so_far, Some(copy)).await
 }
 
@@ -119,18 +124,18 @@ pub(crate) async fn remember_violations(
             () = due.notified() => {}
             Ok(()) = overdue_violation(store) => {}
         }
+        let mut known_events = 0;
         loop {
             let began = Instant::now();
             let update = async {
                 let request = store.get(&COPY_REQUEST).await?.map(|request| request.revision);
-                refresh(store, log, so_far).await.map(|()| request)
+                refresh(store, log, so_far, &mut known_events).await.map(|added| (request, added))
             };
             // The run ends by itself if the coordination store stays unreachable.
-            let answered = update.await.unwrap_or_default();
+            let (answered, added) = update.await.unwrap_or_default();
             let pause = (began.elapsed() * PAUSE_PER_READ).clamp(REFRESH_INTERVAL, LONGEST_PAUSE);
             if let Some(copy) = &mut copy {
-                let so_far = so_far.borrow().clone();
-                copy.save(store, so_far, answered).await.unwrap_or_else(|error| warn!("{error:#}"));
+                copy.save(store, so_far, added, answered).await.unwrap_or_else(|error| warn!("{error:#}"));
             }
             timeout(pause, due.notified()).await.ok();
         }
@@ -146,16 +151,25 @@ pub(crate) async fn remember_violations(
 }
 
 impl SavedCopy<'_> {
-    /// `so_far` was read after the `request` was made.
+    /// `so_far` was read after the `request` was made, and that `added` this JSON to it.
     async fn save(
         &mut self,
         store: &Coordinator,
-        so_far: ConfirmedSoFar,
+        so_far: &watch::Sender<ConfirmedSoFar>,
+        added: Option<Vec<u8>>,
         request: Option<Revision>,
     ) -> Result<()> {
-        if so_far != self.saved {
-            let run_dir = self.run_dir.clone();
-            self.saved = on_other_thread(move || run_dir.save_confirmed(&so_far).map(|()| so_far)).await?;
+        let mut is_saved =
+            self.file.lock().is_whole() && self.clocks_are_suspect == so_far.borrow().clocks_are_suspect;
+        if let Some(json) = added {
+            let file = self.file.clone();
+            is_saved &= file.lock().takes_additions();
+            is_saved = is_saved && on_other_thread(move || file.lock().append(&json)).await.is_ok();
+        }
+        if !is_saved {
+            let (file, json) = (self.file.clone(), so_far.borrow().to_json());
+            self.clocks_are_suspect = so_far.borrow().clocks_are_suspect;
+            on_other_thread(move || file.lock().replace(&json)).await?;
         }
         if let Some(request) = request.filter(|_| request != self.answered) {
             store.put(&COPY_RECEIPTS.key(self.machine), &request).await?;
@@ -173,33 +187,37 @@ async fn overdue_violation(store: &Coordinator) -> Result<()> {
     Ok(())
 }
 
-/// Takes violations only together with circumstances that were read after them.
+/// Takes violations only together with circumstances that were read after them. Reads only the events after the `known` ones,
+/// and the episodes from the last batch on. Returns the JSON of that [`Addition`], if it changed anything.
 async fn refresh(
     store: &Coordinator,
     log: &dyn EventLog,
     so_far: &watch::Sender<ConfirmedSoFar>,
-) -> Result<()> {
-    let confirmed = Confirmed::merge(store.list(&Confirmed::ALL).await?);
-    let mut circumstances = read_circumstances(store).await?;
+    known: &mut usize,
+) -> Result<Option<Vec<u8>>> {
+    let mut confirmed = Confirmed::merge(store.list(&Confirmed::ALL).await?);
+    let first_episode = so_far.borrow().circumstances.journal.settled_episodes();
+    let mut circumstances = read_circumstances(store, first_episode).await?;
     // A violation is kept although no recorder answers, since that may be why this copy is needed.
-    if let Ok(Ok(events)) = timeout(EVENTS_TIMEOUT, log.read(0)).await {
-        circumstances.log = events.into_iter().filter(may_excuse).collect();
-    }
+    let (events, read) =
+        read_if_answered(log, EVENTS_TIMEOUT, *known, may_excuse).await.unwrap_or((Vec::new(), *known));
     // A store that was restored from a backup has fewer, and that may have happened between the two reads.
     let left = Confirmed::merge(store.list(&Confirmed::ALL).await?).len();
     let (ended, own) = (store.value(&ENDED).await?, so_far.borrow().segments_ended);
     ensure!(ended.unwrap_or(0) == own.unwrap_or(0), "the coordination store has another segment's keys");
+    let mut added = None;
     so_far.send_if_modified(|so_far| {
-        let has_more = (so_far.confirmed.len() + 1..=left).contains(&confirmed.len());
-        circumstances.add(so_far.circumstances.clone());
-        let is_changed = has_more || circumstances != so_far.circumstances;
-        so_far.circumstances = circumstances;
-        if has_more {
-            so_far.confirmed = confirmed;
+        if !(so_far.confirmed.len() + 1..=left).contains(&confirmed.len()) {
+            confirmed.clear();
         }
-        is_changed
+        // The copy may have begun as a predecessor's.
+        circumstances.log = if *known == 0 { so_far.lacking(events) } else { events };
+        let addition = Addition { confirmed, first_episode, circumstances };
+        added = Some(addition.to_json()).filter(|_| so_far.append(addition));
+        added.is_some()
     });
-    Ok(())
+    *known = read;
+    Ok(added)
 }
 
 /// The other events are judged together with the operations, so they are of no use without the record.
@@ -223,7 +241,8 @@ mod tests {
     use analysis::streaming::Share;
     use history::{Anomaly, Interval, NodeId, Time};
     use results::event_log::{MemoryLog, ProcessEvent};
-    use verdict::Violation;
+    use results::journal::Episode;
+    use verdict::{Circumstances, Violation};
 
     use super::*;
 
@@ -246,5 +265,43 @@ mod tests {
         }
         let copy = so_far.borrow();
         assert_eq!((copy.confirmed.len(), &copy.circumstances.log), (1, &log.events()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_copy_is_brought_up_to_date_without_reading_or_writing_its_past() {
+        let (store, log, so_far) = (Coordinator::embedded(), MemoryLog::default(), watch::Sender::default());
+        let (folder, machine) = (tempfile::tempdir().unwrap(), "m0".parse().unwrap());
+        let (run_dir, path) = (RunDir::at(folder.path()), folder.path().join(RunDir::CONFIRMED_FILE));
+        let file = Arc::new(Mutex::new(ConfirmedFile::in_folder(&run_dir)));
+        let copy = SavedCopy { file, machine: &machine, clocks_are_suspect: false, answered: None };
+        let add_episodes = async |turns: std::ops::Range<usize>| {
+            for turn in turns {
+                let key = Dir::new("faults/episodes").dir(turn / 64).key(format!("{turn:08}"));
+                store
+                    .put(&key, &Episode { turn, name: "long".repeat(4000), ..Episode::default() })
+                    .await
+                    .unwrap();
+                let during = Interval { from: Time(0), until: Time(turn as i64) };
+                log.append(during, RunEvent::Process(ProcessEvent::Repaired));
+            }
+            log.flush().await.unwrap();
+            let saved = await_copies(&store, request_copies(&store).await.unwrap(), 1);
+            timeout(LONGEST_PAUSE, saved).await.unwrap().unwrap();
+            let Circumstances { journal, log: events, .. } = run_dir.confirmed().circumstances;
+            assert_eq!(events, log.events());
+            assert!(journal.episodes.iter().map(|episode| episode.turn).eq(0..events.len()));
+            fs::read(&path).unwrap()
+        };
+        let run = async {
+            let first = add_episodes(0..70).await;
+            store.put(&Dir::new("faults/packed").key(0), &"unreadable".to_owned()).await.unwrap();
+            assert!(add_episodes(70..72).await.starts_with(&first));
+            add_episodes(72..150).await;
+            assert!(!add_episodes(150..151).await.starts_with(&first), "the file was never compacted");
+        };
+        tokio::select! {
+            () = run => {}
+            never = remember_violations(&store, &log, &so_far, Some(copy)) => match never {},
+        }
     }
 }

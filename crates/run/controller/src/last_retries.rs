@@ -95,7 +95,7 @@ impl Run {
         }
         // As during the load, an audit queue is not retried.
         let except = plan.audit_keys();
-        let log = self.log.read(0).await?;
+        let log = self.log.read_all().await?;
         let awaited = &verdict::abandoned_writes(&log) | &put_off_by_suspensions(&log);
         let question = LostDriversWrites { live, except, awaited, as_of: self.stamp().await? };
         let shares =

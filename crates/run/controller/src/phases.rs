@@ -10,7 +10,7 @@ use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use futures::future::try_join_all;
 use history::{Interval, Time};
-use results::event_log::{HealthEvent, RunEvent};
+use results::event_log::{HealthEvent, LoggedEvent, RunEvent};
 use results::{Phase, Problem};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -333,9 +333,9 @@ impl Run {
     /// Whether to make the final reads although the store did not recover. That already rules out a pass, and
     /// the nodes that still serve may show a lost write. But a queue that lacks a machine may correctly appear empty.
     async fn is_worth_reading_anyway(&self) -> Result<bool> {
-        let journal = nemesis::read_journal(&self.store).await?;
-        let is_watched = |event: &RunEvent| *event == RunEvent::Health(HealthEvent::ClusterWatched);
-        let has_failed = self.log.read(0).await?.iter().any(|logged| is_watched(&logged.event));
+        let journal = nemesis::read_journal_without_episodes(&self.store).await?;
+        let is_watched = |logged: &LoggedEvent| logged.event == RunEvent::Health(HealthEvent::ClusterWatched);
+        let has_failed = !self.log.read_where(0, is_watched).await?.0.is_empty();
         Ok(has_failed
             || journal.given_up.is_some() && !self.run_spec.plan.workload.model.properties().needs_drain)
     }

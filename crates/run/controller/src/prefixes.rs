@@ -20,6 +20,8 @@ use tracing::debug;
 use verdict::{Facts, LoggedFacts};
 
 use crate::run::{Run, State};
+use crate::whole_reads::read_if_answered;
+use crate::world::on_other_thread;
 
 /// Rounds are this share of the load so far apart, within the limits below. So a night has about 2,200 of them.
 const INTERVALS_PER_LOAD: u32 = 30;
@@ -60,7 +62,8 @@ impl Run {
     async fn mark_prefix(&self, recorded: &mut Recorded) -> Result<Interval> {
         let until = self.look_at_cluster().await?.context("a node or a machine was not seen")?;
         let streams = self.world.list_streams().await?.context("a driver has yet to record anything")?;
-        let new = timeout(LOOK_TIMEOUT, self.log.read(recorded.events.values().sum())).await??;
+        let (new, _) =
+            read_if_answered(&*self.log, LOOK_TIMEOUT, recorded.events.values().sum(), |_| true).await?;
         new.iter().for_each(|logged| *recorded.events.entry(logged.source.clone()).or_default() += 1);
         let logged = recorded.facts.get_or_insert_with(|| {
             // These say which machines have nodes.
@@ -68,7 +71,7 @@ impl Run {
             LoggedFacts::of(&new)
         });
         // The state is read first. If it says that every fault is healed, the journal then has them all.
-        let (state, first_episode) = (self.state(), logged.ended_episodes());
+        let (state, first_episode) = (self.state(), logged.forget_ended_episodes());
         let journal = nemesis::read_journal_from(&self.store, first_episode).await?;
         let during = Interval { from: state.load.context("the load has no start")?.start, until };
         let mark = ControlEvent::PrefixEnds {
@@ -91,10 +94,11 @@ impl Run {
     /// Returns a time up to which all that may excuse the store is logged, or `None` if a node or its machine did not answer.
     /// Also commits which of the violations so far have no excuse, since the events may not outlive the run.
     pub(crate) async fn look_at_cluster(&self) -> Result<Option<Time>> {
-        let mut confirmed = Vec::new();
+        let (mut confirmed, mut count) = (Vec::new(), 0);
         if self.reports().failures_seen().violated_keys > 0 {
             let unexcused = self.state().unexcused;
             confirmed = Confirmed::merge(self.store.list(&Confirmed::ALL).await?);
+            count = confirmed.len();
             confirmed.retain(|violation| !unexcused.contains(&violation.kind));
         }
         let Ok(after) = timeout(LOOK_TIMEOUT, self.world.stamp()).await else { return Ok(None) };
@@ -114,20 +118,29 @@ impl Run {
             return Ok(None);
         }
         if !confirmed.is_empty()
-            && let Ok(Ok(log)) = timeout(LOOK_TIMEOUT, self.log.read(0)).await
+            && self.may_look_for_excuses(count)
+            && let Ok((log, _)) =
+                read_if_answered(&*self.log, LOOK_TIMEOUT, 0, |it| !it.repeats_episode()).await
         {
             let State { load, hosts, drained_at, first_violation, .. } = self.state();
             let facts = self.run_spec.first_facts(&self.context.run);
             let facts = Facts { load, hosts, drained_at, first_violation, confirmed, log, ..facts };
-            let unexcused = verdict::unexcused_anomalies(&facts);
+            let unexcused = on_other_thread(move || Ok(verdict::unexcused_anomalies(&facts))).await?;
             if !unexcused.is_empty() {
                 self.update_state(|state| state.unexcused.extend(unexcused)).await?;
             }
+            self.excused.lock().0 = count;
             if self.phase() < Phase::Checking {
                 self.reports().upheld_violations = self.state().unexcused.is_empty().then_some(0);
             }
         }
         Ok(Some(after))
+    }
+
+    /// A new one among so many `violations` is judged at once. One that had an excuse nearly always keeps it.
+    fn may_look_for_excuses(&self, violations: usize) -> bool {
+        let (loaded, mut excused) = (self.loaded(), self.excused.lock());
+        violations != excused.0 || excused.1.admit(loaded)
     }
 }
 

@@ -24,6 +24,7 @@ use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::provision::set_up_machine;
 use crate::run::{COUNTS, ENDED, STATE, State};
 use crate::segment_files::ENDING;
+use crate::stored_state::HOST_PROBLEMS;
 use crate::{RunSpec, STATUS};
 
 /// Where the nemesis and the recorders keep their keys.
@@ -245,6 +246,7 @@ impl<'a> Replacement<'a> {
             SEGMENT_DIRS.iter().fold(self.store.transaction(), |writes, dir| writes.delete_all(dir));
         let writes = (cleared
             .delete_all(&Confirmed::ALL)
+            .delete_all(&HOST_PROBLEMS)
             .delete(&Confirmed::CLOCKS_ARE_SUSPECT)
             .delete_all(&Role::CRASHES))
         .delete(&COUNTS)

@@ -19,10 +19,12 @@ use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::known_account::KnownAccount;
+use crate::known_journal::KnownJournal;
 use crate::known_starvation::KnownStarvation;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
+use crate::whole_reads::WholeReads;
 use crate::world::World;
 use crate::{RunSpec, STATUS};
 
@@ -66,7 +68,8 @@ pub(crate) struct State {
     pub drained_at: BTreeMap<u64, Time>,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<Problem>,
-    /// Of a problem that keeps returning, only the latest occurrence. The record has them all.
+    /// Of a problem that keeps returning, only the latest occurrence. The record has them all. The problems
+    /// are [stored apart](crate::stored_state).
     pub hosts: Hosts,
     /// As [`Facts::missed`].
     pub missed: Vec<results::StoreFailure>,
@@ -151,22 +154,17 @@ fn json_bytes(value: &impl Serialize) -> usize {
 pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Result<Facts> {
     // The caller's spec may be that of an earlier segment.
     let latest = RunSpec::load(store).await?;
-    let mut facts = store
-        .value(&STATE)
-        .await?
-        .unwrap_or_default()
-        .facts(run, latest.as_ref().unwrap_or(run_spec), store)
-        .await?;
+    let mut facts = State::load(store).await?.facts(run, latest.as_ref().unwrap_or(run_spec), store).await?;
     // A run that has been pruned has no state either.
     facts.ended_before_load &= RunSpec::load(store).await?.is_some();
     Ok(facts)
 }
 
-/// Leaves out the events, which are not in the coordination store.
-pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
+/// Leaves out the events, which are not in the coordination store, and the episodes before the one at the place `first`.
+pub(crate) async fn read_circumstances(store: &Coordinator, first: usize) -> Result<Circumstances> {
     let State { load, healed, drained_without, hosts, missed, failed_first_start, unexcused, .. } =
-        store.value(&STATE).await?.unwrap_or_default();
-    let journal = nemesis::read_journal(store).await?;
+        State::load(store).await?;
+    let journal = nemesis::read_journal_from(store, first).await?;
     Ok(Circumstances {
         load,
         journal,
@@ -199,6 +197,9 @@ pub(crate) struct Run {
     pub polled: Notify,
     pub starvation: Mutex<KnownStarvation>,
     pub known_account: Mutex<KnownAccount>,
+    pub known_journal: tokio::sync::Mutex<KnownJournal>,
+    /// How many violations there were when their excuses were last looked for, and the reads that do so again.
+    pub excused: Mutex<(usize, WholeReads)>,
     /// Held by the one task that may suspend or resume the load.
     pub suspending: tokio::sync::Mutex<()>,
 }
@@ -220,7 +221,7 @@ impl Run {
         world: Box<dyn World>,
     ) -> Result<Run> {
         let machines = Machines::open(&context, &store).await?;
-        let state = store.value(&STATE).await?.unwrap_or_default();
+        let state = State::load(&store).await?;
         let status = store.value(&STATUS).await?.unwrap_or_default();
         let announced = FailureCounts::shown_by(&status, &state.earlier_status);
         let reports = Reports { drivers: committed_progress(&store).await?, announced, ..Default::default() };
@@ -228,6 +229,8 @@ impl Run {
             machines,
             roles: Roles { active_time: context.active_time().clone(), ..Roles::default() },
             known_account: Mutex::default(),
+            known_journal: Default::default(),
+            excused: Mutex::default(),
             suspending: Default::default(),
             log: world.log(),
             starvation: Mutex::default(),
@@ -271,7 +274,8 @@ impl Run {
         let _lock = self.updating.lock().await;
         let mut state = self.state();
         change(&mut state);
-        writes.put(&STATE, &state).commit().await?;
+        let writes = state.add_to(writes, &self.state.borrow());
+        writes.commit().await?;
         self.state.send_replace(state);
         Ok(())
     }
@@ -317,9 +321,10 @@ impl Run {
         Ok(self.store.put(&COUNTS, &counts).await?)
     }
 
-    /// The facts so far, with the events that the recorders have acknowledged.
+    /// The facts so far, with the events that the recorders have acknowledged. This reads the whole run, so whatever repeats
+    /// it during the load needs [`WholeReads`].
     pub async fn facts(&self) -> Result<Facts> {
-        let log = self.log.read(0).await?;
+        let log = self.log.read_all().await?;
         Ok(Facts { log, ..self.facts_without_events().await? })
     }
 

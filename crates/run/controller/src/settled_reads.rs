@@ -12,7 +12,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use futures::future::try_join_all;
@@ -248,8 +248,8 @@ impl Run {
 
     /// Fails unless all have ended. No fault is ever in force that the journal does not name.
     async fn ended_episodes(&self) -> Result<usize> {
-        let episodes = nemesis::read_journal(&self.store).await?.episodes;
-        ensure!(episodes.iter().all(|episode| episode.ending.is_some()), "an episode has not ended");
-        Ok(episodes.len())
+        let now = self.stamp().await?;
+        let ended = self.known_journal.lock().await.ended_episodes(&self.store, now).await?;
+        ended.context("an episode has not ended")
     }
 }

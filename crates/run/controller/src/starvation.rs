@@ -4,6 +4,7 @@
 //! favours the store. Spells are short while a limit may be running out, and otherwise grow with the run. Nothing here is
 //! committed: a successor asks the agents again for what the record lacks.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -37,9 +38,11 @@ impl Run {
     pub(crate) async fn watch_starvation(&self) -> Infallible {
         // A simulation has its own time, which no host can take.
         if self.run_spec.plan.engine == Engine::Real {
-            let layout = self.machines.layout();
+            let (layout, logged) = (self.machines.layout(), self.logged_until().await);
+            let since =
+                |place: &Place| logged.get(place.machine.name.as_str()).copied().unwrap_or(Time(i64::MIN));
             tokio::join!(
-                join_all(layout.places.iter().map(|place| self.keep_measuring(place))),
+                join_all(layout.places.iter().map(|place| self.keep_measuring(place, since(place)))),
                 self.keep_telling()
             );
         }
@@ -62,13 +65,22 @@ impl Run {
         }
     }
 
-    async fn keep_measuring(&self, place: &Place) {
-        let log = self.log.read(0).await.unwrap_or_default();
-        let name = place.machine.name.as_str();
-        let logged = log.into_iter().filter(
-            |it| matches!(&it.event, RunEvent::Health(HealthEvent::Starved { machine, .. }) if machine == name),
-        );
-        let logged_until = logged.map(|it| it.during.until).fold(Time(i64::MIN), later);
+    /// By machine, the end of the last spell that a predecessor has logged.
+    async fn logged_until(&self) -> BTreeMap<String, Time> {
+        let (spells, _) =
+            self.log.read_where(0, |logged| Spell::of(logged).is_some()).await.unwrap_or_default();
+        let mut ends = BTreeMap::new();
+        for logged in spells {
+            if let RunEvent::Health(HealthEvent::Starved { machine, .. }) = logged.event {
+                let end = ends.entry(machine).or_insert(logged.during.until);
+                *end = later(*end, logged.during.until);
+            }
+        }
+        ends
+    }
+
+    async fn keep_measuring(&self, place: &Place, logged_until: Time) {
+        let name = &place.machine.name;
         while self.phase() < Phase::Checking {
             if let Err(error) = self.measure(place, logged_until).await {
                 debug!("can't measure the CPU time of {name}: {error:#}");
@@ -137,8 +149,7 @@ impl Run {
     fn longest_spell(&self) -> Duration {
         let of_limit = self.run_spec.plan.store.ready.heal / SPELLS_A_LIMIT;
         let is_urgent = self.phase() > Phase::Loading || self.starvation.lock().is_nemesis_waiting;
-        let loaded = self.now().zip(self.load_so_far()).map(|(now, load)| now.since(load.start));
-        let usual = (loaded.unwrap_or_default() / SPELLS_A_LOAD).clamp(MAX_POLL_INTERVAL / 2, LONGEST_SPELL);
+        let usual = (self.loaded() / SPELLS_A_LOAD).clamp(MAX_POLL_INTERVAL / 2, LONGEST_SPELL);
         if is_urgent { usual.min(of_limit) } else { usual }
     }
 

@@ -57,7 +57,7 @@ impl Run {
     /// asked for it may have been lost before it had the answer.
     pub(crate) async fn was_restarted_for_reads(&self) -> Result<bool> {
         let Some(given_up) = self.state().reads_given_up_at else { return Ok(false) };
-        Ok(self.log.read(0).await?.iter().any(|logged| {
+        Ok(self.log.read_all().await?.iter().any(|logged| {
             matches!(logged.event, RunEvent::Service(ServiceEvent::RestartedAfterDiskFault { .. }))
                 && logged.during.from.0 > given_up.0
         }))
@@ -65,7 +65,7 @@ impl Run {
 
     /// Whether the nemesis has stopped waiting for the store, which rules out a pass and accounts for failing requests.
     pub(crate) async fn has_stopped_waiting(&self) -> Result<bool> {
-        let log = self.log.read(0).await?;
+        let log = self.log.read_all().await?;
         let last = |is_wanted: fn(&ServiceEvent) -> bool| {
             let wanted =
                 log.iter().filter(|it| matches!(&it.event, RunEvent::Service(event) if is_wanted(event)));
@@ -75,7 +75,7 @@ impl Run {
         let since = last(|event| *event == ServiceEvent::Healed)
             .filter(|_| verdict::known::lists_missed_recovery(&self.run_spec.plan));
         Ok(last(|event| matches!(event, ServiceEvent::StoppedWaiting { .. })) > since
-            || nemesis::read_journal(&self.store).await?.given_up.is_some())
+            || nemesis::read_journal_without_episodes(&self.store).await?.given_up.is_some())
     }
 
     /// Repeats the reads for a little over the store's limit. Returns when that began, if requests are still failing.

@@ -2,6 +2,7 @@
 //!
 //! These use threads and streaming connections, so the simulation replaces them.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
@@ -27,8 +28,9 @@ pub(crate) trait World: Send + Sync {
     async fn stamp(&self) -> Time;
 
     fn log(&self) -> Arc<dyn EventLog>;
-    /// The events that this process has read or appended, which a damaged record may lack.
-    fn known_events(&self) -> Vec<LoggedEvent>;
+    /// The events that this process has read or appended, unless they are among the first so many of each source,
+    /// which are `recorded`.
+    fn known_events(&self, recorded: &BTreeMap<String, usize>) -> Vec<LoggedEvent>;
     fn record_health(&self) -> recorder::Health;
     /// Acknowledges the record and restores its copies. Returns only if the coordination store fails.
     async fn maintain_record(&self) -> Result<Infallible>;
@@ -91,8 +93,8 @@ impl World for RealWorld {
         self.log.clone()
     }
 
-    fn known_events(&self) -> Vec<LoggedEvent> {
-        self.log.known()
+    fn known_events(&self, recorded: &BTreeMap<String, usize>) -> Vec<LoggedEvent> {
+        self.log.known_beyond(recorded)
     }
 
     fn record_health(&self) -> recorder::Health {

@@ -15,8 +15,6 @@ const INTERRUPTED: usize = 24;
 const THIN_AT: usize = 1024;
 /// How far past the last witness the record is read.
 const AFTERMATH: Duration = Duration::from_secs(10);
-/// Reading stops here, so that the report of a long run takes under a minute.
-const MOST_READ: usize = 500_000_000;
 
 /// A violation's key, and the operations that prove it.
 #[derive(Clone, Copy)]
@@ -60,7 +58,7 @@ impl Request {
 }
 
 impl KeyRequests {
-    /// One for each of `witnesses`. It is empty if the record lacks the key, or is too long to read that far.
+    /// One for each of `witnesses`. It is empty if the record lacks the key.
     pub fn around(witnesses: &[Witness], record: &Record) -> Vec<KeyRequests> {
         let mut by_key = BTreeMap::<u64, Vec<usize>>::new();
         for (index, witness) in witnesses.iter().enumerate() {
@@ -72,18 +70,12 @@ impl KeyRequests {
         let Some(last) = witnesses.iter().filter_map(Witness::shown).max() else { return all };
         let wanted_until = Time(last.saturating_add(AFTERMATH.as_nanos() as i64)).exact();
 
-        let (streams, mut read_until) = (record.streams(), wanted_until);
-        for &stream in &streams {
+        for stream in record.streams() {
             let mut cursor = record.cursor(stream);
-            let (mut batch, mut read, mut has_ended) = (Vec::new(), 0, false);
+            let (mut batch, mut has_ended) = (Vec::new(), false);
             while !has_ended && cursor.watermark() <= wanted_until {
-                if read > MOST_READ / streams.len() {
-                    read_until = read_until.min(cursor.watermark());
-                    break;
-                }
                 let (summary, waits) = cursor.advance_with_waits(&mut batch);
                 has_ended = summary.is_some();
-                read += batch.len();
                 for timed in batch.drain(..) {
                     for &index in by_key.get(&timed.key).into_iter().flatten() {
                         all[index].add(&timed.op, waits.get(&timed.op.id).copied(), witnesses[index]);
@@ -93,7 +85,7 @@ impl KeyRequests {
         }
         for (key, witness) in all.iter_mut().zip(witnesses) {
             key.thin(*witness);
-            if witness.shown().is_none_or(|shown| Time(shown).exact() > read_until) {
+            if witness.shown().is_none() {
                 key.requests.clear();
             }
         }

@@ -48,8 +48,9 @@ pub(crate) fn counted_journal<'a>(facts: &'a Facts, analysis: &Analysis) -> Cow<
 
 /// A reason for each fault that the plan asks for, and that no request overlapped.
 pub(super) fn without_requests(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
+    let spans = facts.incident_spans();
     missed_by_the_load(facts, analysis).filter(|(missed, _)| dispensable_step(facts, missed).is_none()).map(
-        |(missed, window)| match incidents::covers_fault(&facts.incident_spans(), window, false) {
+        move |(missed, window)| match incidents::covers_fault(&spans, window, false) {
             true => format!("{missed} lay within an incident, and was not repeated"),
             false => format!("no request was outstanding during {missed}"),
         },

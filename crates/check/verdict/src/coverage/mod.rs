@@ -7,6 +7,7 @@
 mod faults;
 mod load;
 mod operations;
+pub(crate) mod pace;
 pub(crate) mod wide_skew;
 
 pub(crate) use self::faults::{counted_journal, fault_windows, trusted_probes, unfaulted_groups};

@@ -296,6 +296,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     notes.extend(result.note_on_known_violations());
     notes.extend(coverage::unfaulted_groups(facts));
     notes.extend(coverage::trusted_probes(facts));
+    notes.extend(coverage::pace::note(facts));
     notes.extend(coverage::refused_swaps(&result.counts));
     notes.extend(saved_first_start(facts, result));
     notes.extend(persistence_model(facts, result));

@@ -73,6 +73,8 @@ pub enum Scenario {
         seconds: u64,
         has_bug: bool,
     },
+    /// A load of so many seconds, with [the nightly plan's pace](super::growth) of faults on machines that are always starved.
+    Dense(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +100,7 @@ impl Scenario {
     pub fn load_seconds(self) -> u64 {
         match self {
             Scenario::Outage | Scenario::Upgrade => 90,
-            Scenario::Night { seconds, .. } => seconds,
+            Scenario::Night { seconds, .. } | Scenario::Dense(seconds) => seconds,
             Scenario::Flawed(_) => 40,
             Scenario::LoadTime(_) => super::load_time::LOAD_SECONDS,
             _ => 15,
@@ -140,6 +142,7 @@ impl Injector {
             Scenario::LoadTime(case) => self.disturb_load_time(case).await,
             Scenario::Copies(case) => self.test_copies(case).await,
             Scenario::Overlap(overlap) => self.inflict_overlap(overlap).await,
+            Scenario::Dense(_) => return self.starve_all_night().await,
             Scenario::Night { seconds, has_bug } => {
                 self.inflict_a_night(Duration::from_secs(seconds), has_bug, scenario.is_long()).await
             }

@@ -10,6 +10,7 @@
 mod copies;
 mod failures;
 mod fleet;
+mod growth;
 mod load_time;
 mod network;
 mod nights;
@@ -99,8 +100,12 @@ fn seeds() -> Range<u64> {
 }
 
 fn draw_plan(rng: &mut ChaCha8Rng, scenario: Scenario) -> Plan {
-    let (load_seconds, quiet) =
-        (scenario.load_seconds(), if scenario.is_long() { "5s..25s" } else { "200ms..1s" });
+    let (load_seconds, (hold, quiet)) = match scenario {
+        Scenario::Dense(seconds) => (seconds, ("100ms..500ms", "50ms")),
+        _ => {
+            (scenario.load_seconds(), ("300ms..2s", if scenario.is_long() { "5s..25s" } else { "200ms..1s" }))
+        }
+    };
     let kinds: Vec<_> = KINDS.choose_multiple(rng, 3).collect();
     let (seed, scheduler) = (rng.random::<u32>(), ["rounds", "search"].choose(rng).unwrap());
     let (model, (more_workload, tester)) = match scenario {
@@ -113,7 +118,7 @@ fn draw_plan(rng: &mut ChaCha8Rng, scenario: Scenario) -> Plan {
         workload = {{ model = "{model}", duration = "{load_seconds}s", rate = 100{more_workload} }}
         tester = {{ {tester} }}
         store = {{ nodes = {NODES}, port = 1, command = ["db"], adapter.kind = "refstore", ready.heal = "20s" }}
-        faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "{quiet}" }}"#
+        faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "{hold}", quiet = "{quiet}" }}"#
     );
     Plan::parse(&text, Path::new("simulation.toml"), &Overrides::default()).unwrap()
 }
@@ -171,7 +176,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
     };
     let limit = match scenario {
         Scenario::LongFinalReads => RUN_LIMIT * 5,
-        Scenario::Night { .. } => fleet.plan.workload.duration + RUN_LIMIT * 5,
+        Scenario::Night { .. } | Scenario::Dense(_) => fleet.plan.workload.duration + RUN_LIMIT * 5,
         _ => RUN_LIMIT,
     };
     while fleet.oracle.result_machine().is_none() && has_controller() {

@@ -64,6 +64,8 @@ pub struct Record {
     pub is_suspended: bool,
     /// Whether the store is so slow that only one of so many requests is sent.
     pub sends_one_in: Option<u64>,
+    /// So many more operations are offered with each, and never sent.
+    pub unsent_with_each: u64,
     /// How often a driver has replaced its clients.
     pub reconnects: u32,
     pub has_gap: bool,
@@ -569,7 +571,7 @@ impl Driver {
         // At the plan's rate, each of the two drivers is offered one operation in each interval.
         let is_starved = record.lock().flaw == Some(Flaw::UnsentLoad) && self.process.role.number < 2;
         let counts = &mut state.progress.counts;
-        counts.offered += 1;
+        counts.offered += 1 + record.lock().unsent_with_each;
         if record.lock().sends_one_in.is_some_and(|one_in| !counts.offered.is_multiple_of(one_in)) {
             return;
         }
@@ -645,7 +647,7 @@ impl crate::world::World for Process {
         self.log.clone()
     }
 
-    fn known_events(&self) -> Vec<LoggedEvent> {
+    fn known_events(&self, _: &std::collections::BTreeMap<String, usize>) -> Vec<LoggedEvent> {
         self.log.events()
     }
 

@@ -12,6 +12,7 @@ use results::event_log::LoggedEvent;
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::packed::PackedEvents;
 use crate::catalog::{Catalog, View};
 use crate::listing::Listing;
 use crate::lock;
@@ -40,7 +41,7 @@ impl Follower {
     }
 
     /// Adds to `events` the new ones, among them all whose flush had returned before this call. Safe to cancel.
-    pub async fn catch_up(&mut self, events: &Mutex<Vec<LoggedEvent>>) -> Result<()> {
+    pub async fn catch_up(&mut self, events: &Mutex<PackedEvents>) -> Result<()> {
         let (survey, catalog) = self.survey().await?;
         for listing in catalog.listings.iter().filter(|listing| listing.holds_events()) {
             let settled = catalog.settled(listing).max(survey.acknowledged(listing.stream)).frame;
@@ -74,7 +75,7 @@ impl Follower {
 }
 
 impl Cursor {
-    async fn read(&mut self, view: &View, events: &Mutex<Vec<LoggedEvent>>) -> Result<()> {
+    async fn read(&mut self, view: &View, events: &Mutex<PackedEvents>) -> Result<()> {
         let stream = view.listing.stream;
         while let Some(from) = self.next.filter(|&next| next < view.settled) {
             let Found::Frames(bytes) = self.reader.read(view, from, CHUNK_BYTES).await? else {
@@ -83,9 +84,11 @@ impl Cursor {
                 break;
             };
             for frame in Frames::new(stream, from, &bytes).unbroken() {
-                let read: Result<Vec<_>, _> =
-                    frame.events()?.into_iter().map(LoggedEvent::from_json).collect();
-                lock(events).extend(read?);
+                let read = frame.events()?;
+                let sources = read.iter().map(|json| LoggedEvent::from_json(json).map(|event| event.source));
+                for (source, json) in sources.collect::<Result<Vec<_>, _>>()?.into_iter().zip(read) {
+                    lock(events).push(source, json);
+                }
                 self.next = Some(frame.number.next());
             }
         }

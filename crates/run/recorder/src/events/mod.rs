@@ -5,8 +5,9 @@
 
 mod committer;
 mod follower;
+mod packed;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use coordination::{Coordinator, RoleContext, RoleName, watch};
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::committer::Committer;
 use self::follower::Follower;
+use self::packed::PackedEvents;
 use crate::world::{RealWorld, World};
 use crate::{Policy, Stopped, lock};
 
@@ -27,7 +29,7 @@ pub struct RecordedLog {
     outbox: Arc<Outbox>,
     follower: tokio::sync::Mutex<Follower>,
     /// Every event that has been read.
-    events: Mutex<Vec<LoggedEvent>>,
+    events: Mutex<PackedEvents>,
     _committer: AbortOnDropHandle<()>,
 }
 
@@ -71,10 +73,20 @@ impl RecordedLog {
         }
     }
 
-    /// What this process knows without asking: the events that it has read, and its own that are not committed. The
-    /// record may lack either, as when the recorders are lost or their disks are full.
-    pub fn known(&self) -> Vec<LoggedEvent> {
-        lock(&self.events).iter().chain(&*lock(&self.outbox.queue)).cloned().collect()
+    /// The events that this process knows without asking, and that a record with the first so many of each source may lack,
+    /// as when the recorders are lost or their disks are full. They are those that it has read, and its own that are not
+    /// committed.
+    pub fn known_beyond(&self, recorded: &BTreeMap<String, usize>) -> Vec<LoggedEvent> {
+        let (events, mut known) = (lock(&self.events), Vec::new());
+        let mut next = if events.are_among(recorded) { events.count() } else { 0 };
+        while next < events.count() {
+            let page = events.page_from(next);
+            next += page.len();
+            known.extend(page.into_iter().filter(|logged| !logged.repeats_episode()));
+        }
+        drop(events);
+        known.extend(lock(&self.outbox.queue).iter().cloned());
+        known
     }
 
     /// Returns if events can no longer be written although the record is still open. The process must then end, or what
@@ -112,10 +124,28 @@ impl EventLog for RecordedLog {
     }
 
     fn read(&self, known: usize) -> Pending<'_, Vec<LoggedEvent>> {
+        Box::pin(async move { Ok(self.read_where(known, |_| true).await?.0) })
+    }
+
+    fn read_where(
+        &self,
+        mut known: usize,
+        is_wanted: fn(&LoggedEvent) -> bool,
+    ) -> Pending<'_, (Vec<LoggedEvent>, usize)> {
         Box::pin(async move {
-            let mut follower = self.follower.lock().await;
-            follower.catch_up(&self.events).await.map_err(|error| LogError(format!("{error:#}")))?;
-            Ok(lock(&self.events).get(known..).unwrap_or_default().to_vec())
+            let caught_up = self.follower.lock().await.catch_up(&self.events).await;
+            caught_up.map_err(|error| LogError(format!("{error:#}")))?;
+            let (mut wanted, count) = (Vec::new(), lock(&self.events).count());
+            while known < count {
+                let page = lock(&self.events).page_from(known);
+                known += page.len();
+                wanted.extend(page.into_iter().filter(is_wanted));
+                if known < count {
+                    // The process must go on renewing its lease, and answering.
+                    tokio::task::yield_now().await;
+                }
+            }
+            Ok((wanted, known))
         })
     }
 }
