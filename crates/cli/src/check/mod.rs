@@ -239,6 +239,8 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         earlier.push(Some(result));
     }
     let mut result = verdict::segments::join(last, &facts, earlier);
+    // The report reads them again, and a night's are large.
+    drop(facts);
     result.run_verdict.list_at_most(effort.max_violations);
     copy.iter().try_for_each(|copy| copy.save_result(&result, &analysis))?;
     summary::announce(&result, out, output)

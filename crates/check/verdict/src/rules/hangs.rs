@@ -34,8 +34,12 @@ pub fn unexplained_hangs(facts: &Facts) -> Vec<String> {
         let ReplyEvent::Unanswered { detail, node } = event else { return None };
         Some(Hang { driver, detail, node: node.filter(|_| !facts.plan.store.adapter.routes()), wait })
     }));
-    let mut reasons = BTreeMap::new();
-    for Hang { driver, detail, .. } in hangs.iter().filter(|hang| !hang.is_explained(facts, &hangs)) {
+    let (explained, mut reasons) = (explained_by_faults(facts, &hangs), BTreeMap::new());
+    let unexplained = hangs
+        .iter()
+        .zip(explained)
+        .filter(|(hang, is_explained)| !is_explained && !hang.follows_a_loss(facts));
+    for (Hang { driver, detail, .. }, _) in unexplained {
         reasons.entry(driver).or_insert_with(|| {
             format!(
                 "in {driver}, {detail}, and no fault at its node explains that. The client may have hung at a damaged \
@@ -46,41 +50,64 @@ pub fn unexplained_hangs(facts: &Facts) -> Vec<String> {
     reasons.into_values().collect()
 }
 
+/// For each of the `hangs`. A night may have tens of thousands, and as many faults, so each fault meets only those of its time.
+fn explained_by_faults(facts: &Facts, hangs: &[Hang]) -> Vec<bool> {
+    let mut by_start = Vec::from_iter(0..hangs.len());
+    by_start.sort_by_key(|&index| hangs[index].wait.from.0);
+    let mut explained = vec![false; hangs.len()];
+    for episode in &facts.journal.episodes {
+        for fault in episode.faults.iter().filter(|fault| !fault.not_reached || fault.is_forgone) {
+            let spanned = spanned_by(facts, episode, fault, hangs, &by_start);
+            let held = Vec::from_iter(spanned.iter().map(|&index| &hangs[index]));
+            for index in spanned {
+                explained[index] =
+                    explained[index] || hangs[index].could_be_held_by(facts, episode, fault, &held);
+            }
+        }
+    }
+    explained
+}
+
+/// The indices of the `hangs` for which the fault, with the recovery from it, lasted from the call's timeout to the middle of
+/// its wait. A client with no timeout gets its reply within twice the length of a fault, since TCP doubles the time between
+/// retransmissions.
+fn spanned_by(
+    facts: &Facts,
+    episode: &Episode,
+    injection: &Injection,
+    hangs: &[Hang],
+    by_start: &[usize],
+) -> Vec<usize> {
+    let Injection { begun, healed_at, window, .. } = injection;
+    let recovered = episode.ended().map_or(i64::MAX, |ended| {
+        let healed = healed_at.or(window.map(|window| window.until)).zip(episode.last_heal());
+        healed.map_or(ended, |(healed, last_heal)| healed + ended.since(last_heal)).0
+    });
+    let (begun, timeout) = (begun.unwrap_or(episode.began), facts.plan.workload.timeout);
+    let later =
+        &by_start[by_start.partition_point(|&index| (hangs[index].wait.from + timeout).0 < begun.0)..];
+    let middle = |Interval { from, until }| from + until.since(from) / 2;
+    let meanwhile = later.iter().copied().take_while(|&index| hangs[index].wait.from.0 <= recovered);
+    meanwhile.filter(|&index| middle(hangs[index].wait).0 <= recovered).collect()
+}
+
 impl Hang<'_> {
-    fn is_explained(&self, facts: &Facts, all: &[Hang]) -> bool {
-        let has_cause = |episode: &Episode| {
-            let mut spanning =
-                episode.faults.iter().filter(|fault| self.is_spanned_by(facts, episode, fault));
-            spanning.any(|fault| self.could_be_held_by(facts, episode, fault, all))
-        };
-        // The loss of a node's machine is no episode, and is noticed late.
+    /// The loss of a node's machine is no episode, and is noticed late.
+    fn follows_a_loss(&self, facts: &Facts) -> bool {
         let took_the_node = |Incident { at, nodes, .. }: &Incident| {
             (self.wait.from.0..=(self.wait.until + INCIDENT_LAG).0).contains(&at.0)
                 && self.node.is_none_or(|node| nodes.contains(&node.to_string()))
         };
-        facts.journal.episodes.iter().any(has_cause) || facts.journal.incidents.iter().any(took_the_node)
+        facts.journal.incidents.iter().any(took_the_node)
     }
 
-    /// Whether the fault, with the recovery from it, lasted from the call's timeout to the middle of its wait. A client with
-    /// no timeout gets its reply within twice the length of a fault, since TCP doubles the time between retransmissions.
-    fn is_spanned_by(&self, facts: &Facts, episode: &Episode, injection: &Injection) -> bool {
-        let Injection { begun, healed_at, window, not_reached, is_forgone, .. } = injection;
-        let Interval { from, until } = self.wait;
-        let recovered = episode.ended().map(|ended| {
-            let healed = healed_at.or(window.map(|window| window.until)).zip(episode.last_heal());
-            healed.map_or(ended, |(healed, last_heal)| healed + ended.since(last_heal))
-        });
-        (!not_reached || *is_forgone)
-            && begun.unwrap_or(episode.began).0 <= (from + facts.plan.workload.timeout).0
-            && recovered.is_none_or(|at| at.0 >= (from + until.since(from) / 2).0)
-    }
-
+    /// The fault has `spanned` these hangs, among them this one.
     fn could_be_held_by(
         &self,
         facts: &Facts,
         episode: &Episode,
         injection: &Injection,
-        all: &[Hang],
+        spanned: &[&Hang],
     ) -> bool {
         use FaultKind::*;
         let kind = injection.fault.kind();
@@ -93,15 +120,14 @@ impl Hang<'_> {
                 && injection.fault.groups().iter().any(|side| side.contains(&node))
         };
         let begun = injection.begun.unwrap_or(episode.began);
-        let mut held =
-            all.iter().filter(|it| it.node == self.node && it.is_spanned_by(facts, episode, injection));
+        let mut held = spanned.iter().filter(|it| it.node == self.node);
         let onset = injection.window.map_or(begun, |window| window.from) + facts.plan.longest_lull();
         match kind {
             // The node runs, and reaches its peers and its disk.
             ClockJump | ClockStrobe | ClockRate => false,
             _ if longest_hold(facts, injection) < self.wait.until.since(self.wait.from) / 2 => false,
             _ if is_victim && (kind.stops_node() || kind == ClientCut) => true,
-            _ if held.clone().count() < 2 => false,
+            _ if held.clone().nth(1).is_none() => false,
             Partition | LinkHold | Action | CrashPoint | SlowDisk | DiskFull if is_victim => true,
             _ => (is_victim || self.node.is_none_or(is_on_a_cut)) && held.any(|it| it.wait.from.0 <= onset.0),
         }
