@@ -87,6 +87,16 @@ impl Run {
         }
     }
 
+    /// Gives copies that are overdue one more chance, before the verdict shows the failures that they lack.
+    pub(crate) async fn await_overdue_copies(&self) {
+        let saved = async {
+            while self.reports().has_unsaved_failures {
+                sleep(LOOK_RETRY_PAUSE).await;
+            }
+        };
+        timeout(SAVE_TIMEOUT, saved).await.ok();
+    }
+
     /// What the status waits for, if a failure is not saved yet.
     pub(crate) fn awaited_copies(&self) -> &'static str {
         match self.run_spec.mode {

@@ -146,6 +146,7 @@ impl Run {
             false => facts.earlier.clear(),
         }
         blocking(|| self.run_dir.save_facts(&facts))?;
+        self.await_overdue_copies().await;
         // A local run needs no early headline, since its whole result is ready at once. Unsaved disks would change it.
         let saves_disks = self.run_spec.plan.tester.save_disks && is_last;
         if self.run_spec.mode == Mode::Fleet && is_last && !saves_disks {
