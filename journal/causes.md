@@ -13,4 +13,4 @@ With that guess, two of three shrinks of the same run still ended at 9 or 12 ste
 **Test.** Ten seeded bugs of registers were drawn at random, and each was shrunk for 80 s. Two more were skipped: one did not show in its 60 s run, and shrinking did not reproduce the other. The bugs' names and their own log lines were removed from the pages.
 A reader named 10 of 10 (model-labelled). That reader knew the list of about 30 candidates, but not which had been drawn. Four of the ten need no fault.
 
-**Limits.** The record does not say which shard has a key, so a sharded store's roles are counts of the shards that a node leads. A role is the last that the nemesis saw. Reading stops after 500 million operations.
+**Limits.** The record does not say which shard has a key, so a sharded store's roles are counts of the shards that a node leads. A role is the last that the nemesis saw. The record is read up to the last witness, which takes minutes for a night.
