@@ -142,7 +142,7 @@ impl Injector {
             Scenario::LoadTime(case) => self.disturb_load_time(case).await,
             Scenario::Copies(case) => self.test_copies(case).await,
             Scenario::Overlap(overlap) => self.inflict_overlap(overlap).await,
-            Scenario::Dense(_) => return self.starve_all_night().await,
+            Scenario::Dense(_) => self.starve_all_night().await,
             Scenario::Night { seconds, has_bug } => {
                 self.inflict_a_night(Duration::from_secs(seconds), has_bug, scenario.is_long()).await
             }
