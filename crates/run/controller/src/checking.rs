@@ -134,7 +134,7 @@ impl Run {
             }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
-        let mut facts = self.last_facts(&facts).await?;
+        let mut facts = self.last_facts(facts).await?;
         facts.withdrawals = verdict::Withdrawals::of(&facts, &analysis);
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
         if !result.failures_to_attach().is_empty() || !result.run_verdict.violations().is_empty() {
@@ -147,6 +147,7 @@ impl Run {
             false => facts.earlier.clear(),
         }
         blocking(|| self.run_dir.save_facts(&facts))?;
+        self.await_overdue_copies().await;
         // A local run needs no early headline, since its whole result is ready at once. Unsaved disks would change it.
         let saves_disks = self.run_spec.plan.tester.save_disks && is_last;
         if self.run_spec.mode == Mode::Fleet && is_last && !saves_disks {
@@ -220,10 +221,11 @@ impl Run {
         if let Some(manifest) = manifest.filter(|_| self.run_spec.mode == Mode::Fleet) {
             self.world.collect_events(manifest, &self.run_dir.record()).await?;
         }
-        let mut facts = Facts { log: self.world.known_events(), ..self.facts_without_events().await? };
+        let mut facts = self.facts_without_events().await?;
         let record = blocking(|| Record::open(&self.run_dir.record())).unwrap_or_default();
         let record = manifest.cloned().into_iter().fold(record, Record::sealed_by);
-        blocking(|| facts.read_events(&record))?;
+        let recorded = blocking(|| facts.read_events(&record))?;
+        blocking(|| facts.add_events(self.world.known_events(&recorded)));
         Ok(facts)
     }
 
@@ -253,7 +255,9 @@ impl Run {
         }
     }
 
-    async fn last_facts(&self, sealed: &Facts) -> Result<Facts> {
+    async fn last_facts(&self, mut sealed: Facts) -> Result<Facts> {
+        // The journal is read again, and a night's is too large to hold twice.
+        sealed.journal = Default::default();
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
         let (answers, usage, hosts, collected, ()) = tokio::join!(
