@@ -123,8 +123,14 @@ fn missing(read: &Op, witness: &[Op], history: &[Op], is_whole: bool) -> Option<
         Named(read).capitalised(),
         Named(proof)
     );
-    let came_back =
-        history.iter().any(|op| !op.precedes(read) && op.id != proof.id && seen(op).contains(value));
+    // A read that overlaps this one may have seen the value before it vanished, which a read that follows both would show.
+    let showing = || history.iter().filter(|op| op.id != proof.id && seen(op).contains(value));
+    let is_missed_after = |shown: Moment| history.iter().any(|op| is_read(op) && shown < op.earliest());
+    let came_back = showing().any(|op| read.precedes(op))
+        || showing()
+            .map(Op::latest)
+            .max()
+            .is_some_and(|shown| shown >= read.earliest() && !is_missed_after(shown));
     let is_acknowledged = witness.iter().any(|op| op.is_ok() && written(op) == Some(value));
     Some(match (came_back || !is_acknowledged, is_whole) {
         (true, _) => Diagnosis::new(Anomaly::StaleRead, explanation),

@@ -297,3 +297,13 @@ fn at_least_once_queues() {
     ops[6].outcome = Outcome::Unknown;
     expect(Model::AtLeastOnceQueue, &ops, Anomaly::LostWrite, &[0], "never delivered");
 }
+
+#[test]
+fn an_append_is_lost_if_it_is_missing_after_the_last_read_that_saw_it() {
+    for (later_reads, expected) in [(0, Anomaly::StaleRead), (2, Anomaly::LostWrite)] {
+        let mut ops = in_turn([append(1), list(&[1]), list(&[]), list(&[]), list(&[])]);
+        ops[1].outcome = Outcome::Ok { end: Time(25), reply: list(&[1]).1.unwrap() };
+        ops.truncate(3 + later_reads);
+        assert_eq!(kind(Model::Append, &ops), expected, "{later_reads} later reads");
+    }
+}
