@@ -22,9 +22,10 @@ use crate::restores::CheckedRestores;
 use crate::source::{self, Source};
 
 /// How many bytes of operations are held before they go to disk.
-pub const MEMORY: usize = 512 << 20;
-/// A run with more keys has its lists replayed as digests, as its checkers do.
+pub const MEMORY: usize = 128 << 20;
+/// A run with more keys or operations has its lists replayed as digests, as its checkers do. An append takes up to 32 bytes.
 const MAX_WHOLE_LISTS: u64 = 250_000;
+const MAX_OPERATIONS_OF_WHOLE_LISTS: u64 = 8_000_000;
 const MAX_OBJECTIONS: usize = 100;
 
 #[derive(Default, Serialize)]
@@ -223,8 +224,9 @@ impl Audit {
 
         let settings = CheckSettings::load(dir)?;
         let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
-        let new_replay =
-            if claims.keys.total > MAX_WHOLE_LISTS { Replay::with_lists_as_digests } else { Replay::new };
+        let is_large =
+            claims.keys.total > MAX_WHOLE_LISTS || claims.operations > MAX_OPERATIONS_OF_WHOLE_LISTS;
+        let new_replay = if is_large { Replay::with_lists_as_digests } else { Replay::new };
         let mut streamed = match new_replay(settings.model) {
             Some(start) => Streamed::Orders(Box::new(Orders::new(start, dir, &paths, part, shown)?)),
             None if settings.model.properties().redelivers => {

@@ -10,12 +10,21 @@ use history::Model;
 use history::evidence::{CheckSettings, Key};
 use record::Record;
 use rustc_hash::FxBuildHasher;
+use serde::Deserialize;
 
 use crate::claims::Claims;
 
-/// How many keys take about 400 MiB.
-const REGISTERS_A_PART: u64 = 6_000_000;
-const OTHER_KEYS_A_PART: u64 = 1_500_000;
+/// What a part's keys may take. The operations that wait for their orders, or to be confirmed whole, have the rest of 1 GiB.
+const BYTES_A_PART: u64 = 512 << 20;
+/// What a key takes, with the room to spare in its page: a register without revisions, and any other.
+const BYTES_A_REGISTER: u64 = 96;
+const BYTES_ANOTHER_KEY: u64 = 256;
+/// What a run of keys takes besides, if any of them is used, while the map of them grows.
+const BYTES_A_PAGE: u64 = 160;
+/// What a key takes besides if it is confirmed whole.
+const BYTES_A_VIOLATED_KEY: u64 = 96;
+/// Fewer registers fit in one part, whatever they take.
+const FEW_REGISTERS: u64 = 1_000_000;
 /// The operations of groups take about 180 bytes each on disk, and 25 in the record. So with the most parts, the temporary
 /// file is as large as the record.
 const GROUP_OPERATIONS_A_PART: u64 = 25_000_000;
@@ -41,13 +50,21 @@ impl Part {
 
     /// How many parts the run in `dir` needs.
     pub fn count(dir: &Path, claims: &Claims) -> anyhow::Result<u64> {
-        let keys = claims.keys.total;
+        let (keys, violated) = (claims.keys.total, claims.keys.total.saturating_sub(claims.keys.passed));
+        let parts_at = |bytes_a_key, pages: u64| {
+            let sizes =
+                [(keys, bytes_a_key), (pages.min(keys), BYTES_A_PAGE), (violated, BYTES_A_VIOLATED_KEY)];
+            let bytes = sizes.map(|(number, bytes)| number.saturating_mul(bytes));
+            bytes.into_iter().fold(0, u64::saturating_add).div_ceil(BYTES_A_PART)
+        };
         let count = match CheckSettings::load(dir)?.model {
-            // A register with revisions keeps an operation too.
-            Model::Register if keys <= OTHER_KEYS_A_PART || !has_revisions(dir)? => {
-                keys.div_ceil(REGISTERS_A_PART)
+            Model::Register if keys <= FEW_REGISTERS => 1,
+            Model::Register => {
+                let pages = planned_keys(dir).map_or(keys, |planned| planned.div_ceil(RUN_OF_KEYS));
+                // A register with revisions keeps an operation too.
+                parts_at(if has_revisions(dir)? { BYTES_ANOTHER_KEY } else { BYTES_A_REGISTER }, pages)
             }
-            Model::Register | Model::Append | Model::FifoQueue => keys.div_ceil(OTHER_KEYS_A_PART),
+            Model::Append | Model::FifoQueue => parts_at(BYTES_ANOTHER_KEY, keys),
             Model::AtLeastOnceQueue => 1,
             Model::Group(_) => claims.operations.div_ceil(GROUP_OPERATIONS_A_PART).min(MAX_PARTS_OF_GROUPS),
         };
@@ -74,6 +91,16 @@ impl Part {
             Key::Named(_) => self.is_first(),
         }
     }
+}
+
+/// How many keys the run's plan drew from.
+fn planned_keys(dir: &Path) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct Facts {
+        plan: serde_json::Value,
+    }
+    let facts: Facts = serde_json::from_slice(&history::read_in(dir, "facts.json").ok()?).ok()?;
+    facts.plan["workload"]["keys"].as_u64()
 }
 
 fn has_revisions(dir: &Path) -> anyhow::Result<bool> {
