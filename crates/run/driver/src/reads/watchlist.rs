@@ -15,7 +15,9 @@ use tokio::time::Instant;
 
 /// Half of the sample is of the last groups to retire, and half of all earlier ones.
 const RECENT_GROUPS: usize = 64;
-const OLDER_GROUPS: usize = 256;
+/// Every read stays in its group's history, which is checked whole. With this many, the reads of a night are spread so thinly
+/// that no group outgrows the memory limit for a key. They take 2 MB.
+const OLDER_GROUPS: usize = 1 << 16;
 /// Sampling stops while there are this many suspects. One is enough for a verdict.
 const MAX_SAMPLED_SUSPECTS: usize = 8;
 /// A suspect is dropped once this many settled periods have ended without an answer from one of its replicas.
@@ -170,6 +172,20 @@ mod tests {
             watchlist.is_suspect(TARGET.group)
         });
         assert_eq!(is_kept, [true, false]);
+    }
+
+    #[test]
+    fn no_group_is_read_all_night() {
+        let (mut watchlist, now, rng) =
+            (Watchlist::default(), Instant::now(), &mut SmallRng::seed_from_u64(1));
+        let mut reads = vec![0; 100_000];
+        for group in 0..reads.len() as u64 {
+            watchlist.note_retired(Key(group), now, rng);
+            (0..4).for_each(|_| {
+                reads[watchlist.sample(Duration::ZERO, now, rng).unwrap().group.0 as usize] += 1
+            });
+        }
+        assert!(reads.iter().all(|&reads| reads < 100), "{:?}", reads.iter().max());
     }
 
     #[test]
