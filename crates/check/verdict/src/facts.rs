@@ -184,13 +184,18 @@ impl Facts {
     /// When the first of the run's final `violations` was confirmed, if that is known. The loss that an early drain finds is
     /// withdrawn if its message comes after all, and its time then says nothing of the others.
     pub(crate) fn first_confirmed(&self, violations: &[Violation]) -> Option<Time> {
+        self.first_confirmed_given(|queue| {
+            let name = record::key_name(queue);
+            let of_queue = violations.iter().filter(|it| it.key == name);
+            of_queue.filter_map(Violation::first_end_of_loss).min_by_key(|end| end.0)
+        })
+    }
+
+    /// As [`first_confirmed`](Self::first_confirmed), given the [`Violation::first_end_of_loss`] of each queue.
+    pub(crate) fn first_confirmed_given(&self, first_end: impl Fn(u64) -> Option<Time>) -> Option<Time> {
         let first = self.first_violation?;
         let mut drains = self.drained_at.iter().filter(|(_, began)| began.0 <= first.0).peekable();
-        let still_stands = |(key, began): (&u64, &Time)| {
-            let was_owed = |op: &serde_json::Value| op["end"].as_i64().is_some_and(|end| end <= began.0);
-            let mut losses = violations.iter().filter(|found| found.kind == Anomaly::LostWrite);
-            losses.any(|loss| loss.key == record::key_name(*key) && loss.witness.iter().any(was_owed))
-        };
+        let still_stands = |(key, began): (&u64, &Time)| first_end(*key).is_some_and(|end| end.0 <= began.0);
         (drains.peek().is_none() || drains.any(still_stands)).then_some(first)
     }
 

@@ -48,7 +48,7 @@ pub use checks::{failed_check, time_to_fail};
 pub use circumstances::Circumstances;
 pub use code_coverage::CodeCoverage;
 pub use coverage::{TESTERS_MIN_SHARE, exceeds_allowance};
-pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
+pub use decision::{KeyCounts, Listing, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;
 pub use incidents::{INCIDENT_REPORT_LAG, too_many_incidents};

@@ -75,4 +75,5 @@ fn a_queue_that_delivers_its_message_after_an_early_drain_has_no_violation() {
     let result = conclude(&facts, None, &analysis).run_verdict;
     assert_eq!(result.keys().violated, 0);
     assert!(result.reasons().iter().all(|reason| !reason.why.contains("k0")), "{:?}", result.reasons());
+    assert!(result.notes().iter().any(|note| note.contains("on k0 is withdrawn")), "{:?}", result.notes());
 }

@@ -32,7 +32,7 @@ fn unknown(key: &str) -> UnknownKey {
 fn tally(limit: usize, keys: &str) -> Tally {
     let mut tally = Tally::listing(limit);
     for (index, fate) in keys.char_indices() {
-        let key = format!("{fate}{}", 9 - index);
+        let key = format!("{fate}{}-{}", 9 - index, keys.len());
         let ops = [match fate {
             's' | 'l' => saw(Some(1)),
             'f' => read(Outcome::Failed),
@@ -89,17 +89,17 @@ fn a_merged_tally_counts_everything_and_lists_up_to_its_limit() {
     let mut merged = tally(3, "ppssgxx");
     merged.merge(tally(3, "pppsssggxx"));
     merged.merge(tally(3, "l"));
-    assert_eq!((merged.operations(), merged.violations().len()), (18, 3));
     merged.witnesses_mut().for_each(|object| *object = json!(2));
+    assert_eq!((merged.operations(), merged.violations().len()), (18, 3));
 
     let run_verdict = RunVerdict::reach(merged, vec![]);
     assert_eq!(run_verdict.keys(), KeyCounts { total: 18, passed: 5, violated: 6, unknown: 7 });
     assert_eq!(run_verdict.operations(), 18);
     let violated: Vec<_> =
         run_verdict.violations().iter().map(|violation| (&*violation.key, &violation.witness[0])).collect();
-    assert_eq!(violated, [("s6", &json!(2)), ("s6", &json!(2)), ("s7", &json!(2))]);
+    assert_eq!(violated, [("l9-1", &json!(2)), ("s4-10", &json!(2)), ("s5-10", &json!(2))]);
     let unknown: Vec<_> = run_verdict.unknown_keys().iter().map(|unknown| &*unknown.key).collect();
-    assert_eq!(unknown, ["g2", "g3", "g5", "x1", "x3", "x4"]);
+    assert_eq!(unknown, ["g2-10", "g3-10", "g5-7", "x1-10", "x3-7", "x4-7"]);
     let whys: Vec<_> = run_verdict.reasons().iter().map(|reason| &*reason.why).collect();
     assert_eq!(
         whys,

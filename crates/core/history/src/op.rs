@@ -137,6 +137,25 @@ impl Op {
         self.latest() < other.earliest()
     }
 
+    /// About how many bytes of memory the operation takes. One reply may hold thousands of values, or megabytes of a damaged one.
+    #[inline]
+    pub fn footprint(&self) -> usize {
+        // A packed value takes about a third of its size in memory.
+        fn unpacked(packed: &impl Serialize) -> usize {
+            3 * postcard::experimental::serialized_size(packed).expect("any operation can be packed")
+        }
+        let text = |value: &Value| if let Value::Text(text) = value { text.len() } else { 0 };
+        size_of::<Op>()
+            + match (&self.call, self.reply()) {
+                (Call::Group(_), reply) => unpacked(&(&self.call, reply)),
+                (_, Some(Reply::List(values))) => {
+                    size_of_val(&**values) + values.iter().map(text).sum::<usize>()
+                }
+                (_, Some(Reply::Saw(Some(value)) | Reply::Refused(Found::Value(value)))) => text(value),
+                _ => 0,
+            }
+    }
+
     /// The store's answer, if the operation was `ok`.
     pub fn reply(&self) -> Option<&Reply> {
         match &self.outcome {

@@ -38,6 +38,15 @@ pub struct Timed {
 const _: () = assert!(size_of::<Timed>() == 128);
 
 impl Timed {
+    /// A reader of the record stops at the frame that takes a batch beyond this [footprint](Self::footprint_of). A frame
+    /// can unpack to thousands of times its size, since it has only what is new in each list.
+    pub const BATCH_BYTES: usize = 8 << 20;
+
+    /// About how many bytes of memory these operations take.
+    pub fn footprint_of(ops: &[Timed]) -> usize {
+        ops.iter().map(|timed| timed.op.footprint()).sum()
+    }
+
     /// The operation's key, as results and exports show it.
     pub fn key_name(&self) -> String {
         key_name(self.key)

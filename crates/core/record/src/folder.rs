@@ -409,16 +409,18 @@ impl Cursor<'_> {
             Progress::Reading(assembler) => assembler,
             Progress::Ended(summary) => return Some(summary.clone()),
         };
-        let enough = ops.len() + BATCH_OPS;
+        let (enough, mut bytes) = (ops.len() + BATCH_OPS, 0);
         while self.closure.is_none_or(|closure| assembler.wanted() < closure.end.frame) {
+            let before = ops.len();
             // A malformed frame is not counted as read, so the summary names it as a gap.
-            match self.copies.frame(assembler.wanted()).map(|frame| assembler.feed(frame, ops)) {
-                Some(Ok(())) if ops.len() >= enough => {
-                    afterwards(assembler);
-                    return None;
-                }
-                Some(Ok(())) => {}
-                None | Some(Err(_)) => break,
+            let Some(Ok(())) = self.copies.frame(assembler.wanted()).map(|frame| assembler.feed(frame, ops))
+            else {
+                break;
+            };
+            bytes += Timed::footprint_of(&ops[before..]);
+            if ops.len() >= enough || bytes >= Timed::BATCH_BYTES {
+                afterwards(assembler);
+                return None;
             }
         }
         let summary = assembler.end(self.closure.as_ref(), ops);

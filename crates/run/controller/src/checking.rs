@@ -301,16 +301,21 @@ impl Run {
         let answers = try_join_all(shares).await;
         let (mut all, mut checkers) =
             (Analysis::none(&CheckConfig::of(&self.run_spec.plan), questions), Vec::new());
-        for (analysis, checker) in
-            answers.inspect_err(|error| warn!("can't get the checkers' analyses: {error:#}")).ok()?
-        {
-            all.merge(analysis);
+        let warn = |error: &anyhow::Error| warn!("can't get the checkers' analyses: {error:#}");
+        // One at a time, since each may list tens of megabytes of witnesses.
+        for (copy, checker) in answers.inspect_err(warn).ok()? {
+            let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(copy)?))?);
+            all.merge(blocking(read).inspect_err(warn).ok()?);
             checkers.push(checker);
         }
         all.streams.iter().all(|stream| stream.gap.is_none()).then_some((all, checkers))
     }
 
-    async fn ask_checker(&self, slot: Slot, pieces: &[Conclude]) -> Result<(Analysis, RoleInstance)> {
+    async fn ask_checker(
+        &self,
+        slot: Slot,
+        pieces: &[Conclude],
+    ) -> Result<(std::path::PathBuf, RoleInstance)> {
         let mut next = 0;
         let checker = loop {
             let piece =
@@ -322,8 +327,7 @@ impl Run {
         };
         let copy = self.context.folder.join(format!("findings-{}.json", slot.index));
         self.fetch_role_file(&checker, live_check::ANALYSIS_FILE, &copy).await?;
-        let analysis = blocking(|| anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(copy)?))?))?;
-        Ok((analysis, checker))
+        Ok((copy, checker))
     }
 
     /// Checks what is left of the record in this process, as `faultline check` would.

@@ -13,6 +13,10 @@ use verdict::Violation;
 const TOTAL_BYTES: usize = 1 << 20;
 const MAX_SHARE_BYTES: usize = 256 << 10;
 const MAX_WITNESS_BYTES: usize = 16 << 10;
+/// For the first violation of a kind, which is kept even if there is no room.
+const MAX_LATE_WITNESS_BYTES: usize = 2 << 10;
+/// More than any model has.
+const MAX_KINDS: usize = 32;
 const MAX_EXPLANATION_CHARS: usize = 2000;
 
 /// The violations of one share of the keys, in the order in which they were confirmed.
@@ -29,7 +33,8 @@ impl Confirmed {
         shares.into_values().flat_map(|entry| entry.value.0).collect()
     }
 
-    /// Adds to what `share` has in the store. `new` is called with that, and its items are taken while there is room.
+    /// Adds to what `share` has in the store. `new` is called with that, and its items are taken while there is room,
+    /// and so is any among the next few that is of a new kind.
     /// Returns whether any room is left. Violations under causal bounds repeat earlier ones, and have a quarter more.
     pub async fn commit<I: IntoIterator<Item = Violation>>(
         store: &Coordinator,
@@ -42,9 +47,19 @@ impl Confirmed {
         let add = |old: Option<Confirmed>| {
             let mut all = old.unwrap_or_default();
             let (before, mut bytes) = (all.0.len(), json_bytes(&all));
-            let mut new = new(all.clone()).into_iter().map(shorten);
-            let limit_for = |new: &Violation| if new.under_causal_bounds { limit + limit / 4 } else { limit };
-            while let Some(violation) = new.next().filter(|new| bytes < limit_for(new)) {
+            let mut skips = 0..MAX_KINDS;
+            for new in new(all.clone()) {
+                let fits = bytes < if new.under_causal_bounds { limit + limit / 4 } else { limit };
+                let is_like = |old: &Violation| {
+                    old.kind == new.kind && old.under_causal_bounds >= new.under_causal_bounds
+                };
+                if !fits && all.0.iter().any(is_like) {
+                    match skips.next() {
+                        Some(_) => continue,
+                        None => break,
+                    }
+                }
+                let violation = shorten(new, if fits { MAX_WITNESS_BYTES } else { MAX_LATE_WITNESS_BYTES });
                 bytes += json_bytes(&violation);
                 all.0.push(violation);
             }
@@ -66,12 +81,12 @@ impl Confirmed {
 }
 
 /// Leaves a large witness out whole, since a part of it would prove nothing.
-fn shorten(mut violation: Violation) -> Violation {
+fn shorten(mut violation: Violation, max_witness_bytes: usize) -> Violation {
     if let Some((end, _)) = violation.explanation.char_indices().nth(MAX_EXPLANATION_CHARS) {
         violation.explanation.replace_range(end.., "…");
     }
     let bytes = json_bytes(&violation.witness);
-    if bytes > MAX_WITNESS_BYTES {
+    if bytes > max_witness_bytes {
         violation.witness.clear();
         violation.explanation += &format!(" Only the record has the witness, which takes {bytes} bytes.");
     }
@@ -109,6 +124,18 @@ mod tests {
         let [huge, small] = &stored(&store).await[..] else { panic!("a violation is missing") };
         assert!(huge.key == "k0" && huge.witness.is_empty() && json_bytes(huge) < MAX_WITNESS_BYTES);
         assert_eq!(*small, violation(1, 10));
+    }
+
+    #[tokio::test]
+    async fn a_new_kind_is_kept_even_if_there_is_no_room() {
+        let store = Coordinator::embedded();
+        assert!(!Confirmed::commit(&store, SHARE, |_| (0..).map(|key| violation(key, 100))).await.unwrap());
+        let mut expected = stored(&store).await;
+
+        let loss = Violation { kind: Anomaly::LostWrite, ..violation(90_001, 10) };
+        Confirmed::commit(&store, SHARE, |_| [violation(90_000, 10), loss.clone()]).await.unwrap();
+        expected.push(loss);
+        assert_eq!(stored(&store).await, expected);
     }
 
     #[tokio::test]

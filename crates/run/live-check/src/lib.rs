@@ -273,11 +273,15 @@ impl Checker {
     ) -> Result<()> {
         let ConfirmLosses { drained_at, as_of } = self.early_drain.wait().await;
         let mut drained = BTreeMap::new();
+        let reading = self.reading().await?;
         for (&key, &at) in drained_at.iter().filter(|(key, _)| self.settings.share.has(**key)) {
-            let undelivered = &self.reading().await?.undelivered;
-            let (operations, missing) = (undelivered.operations(key), undelivered.of(key).collect());
+            let (operations, missing) = (reading.undelivered.operations(key), Default::default());
             drained.insert(key, DrainedQueue { at, operations, missing });
         }
+        for (key, message) in reading.undelivered.messages() {
+            drained.entry(key).and_modify(|queue| _ = queue.missing.insert(message));
+        }
+        drop(reading);
         if !drained.is_empty() {
             let (config, until, record) = (self.settings.check_config, as_of.exact(), record.clone());
             let find = move || lost_messages(&config, &drained, until, &record);
@@ -297,6 +301,7 @@ impl Checker {
     ) -> Result<Recheck> {
         let (mut recheck, mut may_reread) = (Recheck::new(self.settings.check_config), Instant::now());
         let (mut has_room, mut may_uphold, started) = (true, Instant::now(), Instant::now());
+        let mut committed_kinds = 0;
         loop {
             if Instant::now() >= may_uphold {
                 let began = Instant::now();
@@ -330,11 +335,17 @@ impl Checker {
                 continue;
             }
             let now = time.is_fresh().then(|| time.now().middle());
+            let kinds = recheck.first_of_each_kind().count();
             let new = |known: Confirmed| {
-                let keys = recheck.violated().filter(move |key| !known.has(&key_name(*key)));
+                let others =
+                    recheck.violated().filter(|key| recheck.first_of_each_kind().all(|it| it != *key));
+                let keys =
+                    recheck.first_of_each_kind().chain(others).filter(move |key| !known.has(&key_name(*key)));
                 keys.filter_map(|key| recheck.violation(key))
             };
-            has_room = has_room && self.commit(new)?;
+            if has_room || kinds > committed_kinds {
+                (has_room, committed_kinds) = (self.commit(new)?, kinds);
+            }
             self.progress.send_modify(|progress| {
                 (progress.violated_keys, progress.first) = (recheck.violated_keys(), progress.first.or(now));
             });
@@ -347,14 +358,19 @@ impl Checker {
         let watermark = self.progress.borrow().watermark;
         let clocks = SuspectClocks::of(&self.suspect_streams.borrow(), self.settings.check_config.model);
         if let Some(clocks) = clocks {
-            self.commit_missing(&recheck.uphold_so_far(&clocks, watermark, record)?)?;
+            self.commit_missing(&recheck.uphold_so_far(&clocks, watermark, record)?, true)?;
         }
         Ok(())
     }
 
-    fn commit_missing(&self, violations: &[Violation]) -> Result<()> {
+    /// Commits one violation of each kind before the others, for which there may be no room.
+    fn commit_missing(&self, violations: &[Violation], under_causal_bounds: bool) -> Result<()> {
+        let mut kinds = BTreeSet::new();
+        let (firsts, others): (Vec<_>, Vec<_>) = violations.iter().partition(|it| kinds.insert(it.kind));
         if !violations.is_empty() {
-            self.commit(|known| violations.iter().filter(move |new| !known.covers(new)).cloned())?;
+            let all =
+                || firsts.iter().chain(&others).map(|&it| Violation { under_causal_bounds, ..it.clone() });
+            self.commit(|known| all().filter(move |new| !known.covers(new)))?;
         }
         Ok(())
     }
@@ -389,9 +405,8 @@ impl Checker {
         let closed = recheck.close(others, &ending, record, &mut analysis, &mut BufWriter::new(evidence));
         // Some violations show only now, and this machine's disk may be full.
         let under_causal_bounds = analysis.streams.iter().any(|stream| stream.contradictions > 0);
-        let violations = analysis.tally.violations().iter();
-        let violations = violations.map(|it| Violation { under_causal_bounds, ..it.clone() });
-        self.commit_missing(&Vec::from_iter(violations))?;
+        analysis.tally.trim();
+        self.commit_missing(analysis.tally.violations(), under_causal_bounds)?;
         closed?;
 
         let mut file = BufWriter::new(File::create(self.context.folder.join(ANALYSIS_FILE))?);

@@ -92,8 +92,9 @@ impl UndeliveredMessages {
         owing.map(|(&key, queue)| (key, queue.batches.values().map(|batch| batch.messages).sum())).collect()
     }
 
-    pub fn of(&self, key: u64) -> impl Iterator<Item = Value> {
-        self.waiting.keys().filter(move |(queue, _)| *queue == key).map(|&(_, value)| Value::Int(value))
+    /// Every waiting message, with its queue.
+    pub fn messages(&self) -> impl Iterator<Item = (u64, Value)> {
+        self.waiting.keys().map(|&(queue, value)| (queue, Value::Int(value)))
     }
 
     pub fn operations(&self, key: u64) -> u32 {

@@ -100,7 +100,9 @@ fn check_as(
         Format::JsonLines => jsonl::quote(input, totals.tally.witnesses_mut())?,
         _ => history::locate(input, options, totals.tally.witnesses_mut())?,
     }
-    Ok((conclude(totals, &summary), summary))
+    let mut checked = conclude(totals, &summary);
+    checked.run_verdict.list_at_most(limits.violations);
+    Ok((checked, summary))
 }
 
 fn conclude(totals: Totals, summary: &Summary) -> Checked {

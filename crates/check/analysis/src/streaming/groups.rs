@@ -30,8 +30,6 @@ use crate::streaming::{Scratch, checkpoint, nanos};
 
 /// The age in nanoseconds at which a group is first checked early. Most groups have retired by then.
 const FIRST_EARLY_CHECK: i128 = 2_000_000_000;
-/// A packed value takes about a third of its size in memory.
-const UNPACKING_FACTOR: u64 = 3;
 
 pub struct GroupShard<W> {
     check_config: CheckConfig,
@@ -219,7 +217,7 @@ impl<W: Write> GroupShard<W> {
             operations: group.operations,
             since,
             stuck_window: None,
-            violation: Some(key_verdict),
+            violation: Some(key_verdict.into()),
         }))
     }
 
@@ -265,7 +263,7 @@ impl<W: Write> GroupShard<W> {
                     operations,
                     since,
                     stuck_window: None,
-                    violation: Some(key_verdict),
+                    violation: Some(key_verdict.into()),
                 });
                 // A loss under another name, such as a transaction's cycle, also needs a read after the last heal.
                 State::Violated(if counted.lost > 0 { Anomaly::LostWrite } else { kind })
@@ -358,9 +356,7 @@ impl Group {
     /// Returns about how much memory the operation takes.
     fn note(&mut self, op: &Op, is_final: bool) -> u64 {
         self.operations = self.operations.saturating_add(1);
-        let packed = postcard::experimental::serialized_size(&(&op.call, op.reply()));
-        let bytes =
-            size_of::<Op>() as u64 + UNPACKING_FACTOR * packed.expect("any operation can be packed") as u64;
+        let bytes = op.footprint() as u64;
         (self.bytes, self.unspilled_bytes) = (self.bytes + bytes, self.unspilled_bytes + bytes);
         if !op.is_ok() {
             return bytes;

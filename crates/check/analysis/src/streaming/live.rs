@@ -8,7 +8,7 @@ use verdict::{Analysis, CheckConfig, Questions};
 use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::at_least_once::QueueShard;
 use crate::streaming::groups::GroupShard;
-use crate::streaming::recheck::{Suspect, UnresolvedKey};
+use crate::streaming::recheck::{Suspect, UnresolvedKey, drop_unused_windows};
 use crate::streaming::shard::{Shard, lowest};
 use crate::streaming::{Scratch, Share, checkpoint};
 
@@ -66,11 +66,13 @@ impl<W: Write> LiveCheck<W> {
         frontier: Frontier,
         due: impl Iterator<Item = Due<'a>>,
     ) -> io::Result<Vec<Suspect>> {
-        match self {
+        let mut suspects = match self {
             LiveCheck::InPieces(shard) => shard.advance(frontier, due),
             LiveCheck::AtRetirement(shard) => shard.advance(frontier, due),
             LiveCheck::ByMessage(shard) => shard.advance(frontier, due),
-        }
+        }?;
+        drop_unused_windows(&mut suspects);
+        Ok(suspects)
     }
 
     /// The first queues from the one numbered `from` that an operation has named, up to `limit` of them, in no order.

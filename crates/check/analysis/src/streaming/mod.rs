@@ -29,6 +29,7 @@ mod revisions;
 mod service;
 mod shard;
 mod spill;
+mod stored_verdict;
 mod traffic;
 
 use history::Moment;
@@ -39,6 +40,7 @@ pub use self::disk_map::{DiskKey, DiskMap, Scratch};
 pub use self::finished::check_record;
 pub use self::live::LiveCheck;
 pub use self::recheck::{DrainedQueue, Ending, Lookup, Recheck, Suspect, lost_messages};
+pub use self::stored_verdict::StoredVerdict;
 pub use self::traffic::Traffic;
 
 /// One of several equal parts of a run's keys.

@@ -41,14 +41,14 @@ impl<W: Write> Shard<W> {
             Keys::new(check_config.model, share),
             Shared::new(check_config.model, check_config.limits(), scratch),
         );
-        let (waiting, later_ops, messages, revisions) = Default::default();
+        let (waiting, messages, revisions) = Default::default();
         Shard {
             check_config,
             keys,
             evicted: EvictedKeys::new(scratch),
             waiting,
             shared,
-            later_ops,
+            later_ops: LaterOpsByKey::new(scratch),
             messages,
             revisions,
             evidence: evidence::Writer::new(evidence),
@@ -182,7 +182,7 @@ impl<W: Write> Shard<W> {
         let Shared { watermark, limits, .. } = &self.shared;
         if let Some(key_verdict) = self.revisions.extend(number, ops, *watermark, limits) {
             // The key's order is still followed, since a wrong value would be the better witness.
-            let (operations, violation) = (key.operations, Some(key_verdict));
+            let (operations, violation) = (key.operations, Some(key_verdict.into()));
             suspects.push(Suspect {
                 key: number,
                 operations,

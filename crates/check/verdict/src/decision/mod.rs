@@ -7,10 +7,16 @@
 //!
 //! The fields of both types are private to this module, so the rest of the crate is a caller like any other.
 
+mod key_set;
+mod listing;
 mod reason;
 mod run_verdict;
 mod tally;
+mod violation;
 
+use key_set::KeySet;
+pub use listing::Listing;
 pub use reason::{Reason, Verdict};
 pub use run_verdict::RunVerdict;
-pub use tally::{KeyCounts, Tally, UnknownKey, Violation};
+pub use tally::{KeyCounts, Tally, UnknownKey};
+pub use violation::Violation;

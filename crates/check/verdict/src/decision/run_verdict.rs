@@ -49,8 +49,8 @@ impl RunVerdict {
         reasons.sort_by_key(|reason| reason.verdict);
 
         let (keys, certified_operations) = (tally.keys(), tally.certified().count());
-        let violated_by_kind = violated_by_kind(&tally);
-        let mut violations = tally.violations;
+        let violated_by_kind = tally.violated_by_kind();
+        let mut violations = tally.listing.into_vec();
         violations.sort_by(|a, b| a.key.cmp(&b.key));
         let (violations, further_violations) = split_first_and_further(violations);
         let mut unknown_keys = [tally.undecided, tally.some_unchecked].concat();
@@ -149,8 +149,11 @@ impl RunVerdict {
         self.notes.push(note.into());
     }
 
-    /// Shortens the list of violations. The verdict and the counts stay.
+    /// Shortens the list of violations, and drops the only one of a kind last. The verdict and the counts stay.
     pub fn list_at_most(&mut self, violations: usize) {
+        let kinds = BTreeSet::from_iter(self.violations.iter().map(|it| it.kind)).len();
+        let (mut others, mut seen) = (0..violations.saturating_sub(kinds), BTreeSet::new());
+        self.violations.retain(|it| seen.insert(it.kind) || others.next().is_some());
         self.violations.truncate(violations);
     }
 
@@ -237,18 +240,12 @@ fn is_zero(number: &u64) -> bool {
     *number == 0
 }
 
-fn violated_by_kind(tally: &Tally) -> BTreeMap<Anomaly, u64> {
-    let mut by_kind = tally.violated.clone();
-    tally.further.iter().for_each(|(&kind, keys)| *by_kind.entry(kind).or_default() += keys);
-    by_kind
-}
-
 fn reasons_in(tally: &Tally) -> Vec<Reason> {
     let mut reasons = Vec::new();
-    if !tally.violated.is_empty() {
-        let deeds = violated_by_kind(tally)
-            .into_iter()
-            .map(|(kind, keys)| format!("{} {}", count(keys, "key"), kind.phrase()));
+    let by_kind = tally.violated_by_kind();
+    if !by_kind.is_empty() {
+        let deeds =
+            by_kind.into_iter().map(|(kind, keys)| format!("{} {}", count(keys, "key"), kind.phrase()));
         reasons.push(Reason {
             verdict: Verdict::Violation,
             class: None,

@@ -1,11 +1,19 @@
 //! The count of passed, violated and unknown keys.
+//!
+//! A store can violate millions of keys, and only some of them are listed with a witness. So the tally also keeps, for
+//! all of them, the little that the rules need: which keys have which kinds, and when the witnesses of each kind ended.
 
 use std::collections::BTreeMap;
 
-use history::{Anomaly, Op, OpSetDigest};
+use history::{Anomaly, Op, OpSetDigest, Time};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verifier::{Certified, Confirmed};
+
+use super::{KeySet, Listing, Violation};
+
+/// The text of the undecided keys that are listed.
+const MAX_UNDECIDED_BYTES: usize = 4 << 20;
 
 /// How many keys there are, and how they fared. The three parts add up to the total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -16,32 +24,6 @@ pub struct KeyCounts {
     pub unknown: u64,
 }
 
-/// A key whose history is illegal, and the proof.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct Violation {
-    pub key: String,
-    pub kind: Anomaly,
-    pub explanation: String,
-    /// Operation objects, as in the history.
-    pub witness: Vec<serde_json::Value>,
-    /// Whether a checker confirmed the witness under causal bounds, after a clock had broken the drift limit. Such a
-    /// violation stands even if the record is lost.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub under_causal_bounds: bool,
-}
-
-impl Violation {
-    /// A violation under the skew bounds that were measured.
-    pub fn new(
-        key: String,
-        kind: Anomaly,
-        explanation: String,
-        witness: Vec<serde_json::Value>,
-    ) -> Violation {
-        Violation { key, kind, explanation, witness, under_causal_bounds: false }
-    }
-}
-
 /// A key that was not decided.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct UnknownKey {
@@ -50,61 +32,56 @@ pub struct UnknownKey {
 }
 
 /// The keys decided so far. Each thread or process keeps a tally, and the tallies are merged at the end.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
-    /// How many violations, and how many unchecked keys, are listed. The counts go on beyond it.
-    limit: usize,
     pub(super) operations: u64,
     pub(super) ok_operations: u64,
     pub(super) passed: u64,
     certified: OpSetDigest,
-    pub(super) violated: BTreeMap<Anomaly, u64>,
-    /// How many violated keys have each kind of anomaly besides the one that they are counted under.
-    #[serde(default)]
-    pub(super) further: BTreeMap<Anomaly, u64>,
+    /// Each has at least one key.
+    kinds: BTreeMap<Anomaly, OfKind>,
+    /// For each queue that lost a message, [`Violation::first_end_of_loss`].
+    lost_messages: BTreeMap<u64, i64>,
     /// The violated keys that are known to have no anomaly of any other kind.
-    #[serde(default)]
     pub(super) searched: u64,
     /// Their operations, less those that their anomalies involve.
-    #[serde(default)]
     pub(super) searched_operations: u64,
-    /// A key's further violations come after its first.
-    pub(super) violations: Vec<Violation>,
+    /// Its limit is also that of the unchecked keys that are listed.
+    pub(super) listing: Listing,
     pub(super) undecided: Vec<UnknownKey>,
+    undecided_bytes: usize,
     /// The undecided keys that have both a witness and a legal order.
-    #[serde(default)]
-    contradicted: Vec<String>,
+    contradicted: KeySet,
     unchecked: u64,
     pub(super) some_unchecked: Vec<UnknownKey>,
 }
 
-impl Default for Tally {
-    fn default() -> Tally {
-        Tally::listing(Tally::DEFAULT_LIMIT)
+/// The violations of one kind, listed or not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct OfKind {
+    /// The keys that are counted under this kind, and those that have it besides another.
+    first: KeySet,
+    further: KeySet,
+    /// The keys whose violation of this kind holds under any clock.
+    certain: KeySet,
+    /// The ends of the earliest witness and of the latest. A witness that is left out ends last of all.
+    earliest: i64,
+    latest: i64,
+}
+
+impl Default for OfKind {
+    fn default() -> OfKind {
+        let (first, further, certain) = Default::default();
+        OfKind { first, further, certain, earliest: i64::MAX, latest: i64::MIN }
     }
 }
 
 impl Tally {
-    pub const DEFAULT_LIMIT: usize = 10_000;
+    pub const DEFAULT_LIMIT: usize = Listing::DEFAULT_LIMIT;
 
-    /// An empty tally that will list up to `limit` violations.
+    /// An empty tally that will list up to `limit` violations, and at least one of each kind.
     pub fn listing(limit: usize) -> Tally {
-        Tally {
-            limit,
-            operations: 0,
-            ok_operations: 0,
-            passed: 0,
-            certified: OpSetDigest::default(),
-            violated: BTreeMap::new(),
-            further: BTreeMap::new(),
-            searched: 0,
-            searched_operations: 0,
-            violations: Vec::new(),
-            undecided: Vec::new(),
-            contradicted: Vec::new(),
-            unchecked: 0,
-            some_unchecked: Vec::new(),
-        }
+        Tally { listing: Listing::of_at_most(limit), ..Tally::default() }
     }
 
     /// Counts operations, whatever becomes of their key.
@@ -119,14 +96,27 @@ impl Tally {
     }
 
     pub fn violate(&mut self, _proof: Confirmed, violation: Violation) {
-        *self.violated.entry(violation.kind).or_default() += 1;
-        extend_to(self.limit, &mut self.violations, [violation]);
+        self.enter(violation, |kind| &mut kind.first);
     }
 
     /// Counts an anomaly of another kind, of a key that is already violated.
     pub fn violate_again(&mut self, _proof: Confirmed, violation: Violation) {
-        *self.further.entry(violation.kind).or_default() += 1;
-        extend_to(self.limit, &mut self.violations, [violation]);
+        self.enter(violation, |kind| &mut kind.further);
+    }
+
+    fn enter(&mut self, violation: Violation, keys: fn(&mut OfKind) -> &mut KeySet) {
+        let kind = self.kinds.entry(violation.kind).or_default();
+        keys(kind).insert(&violation.key);
+        let end = violation.witness_end().map_or(i64::MAX, |end| end.0);
+        (kind.earliest, kind.latest) = (kind.earliest.min(end), kind.latest.max(end));
+        if violation.holds_under_any_clock() {
+            kind.certain.insert(&violation.key);
+        }
+        if violation.witness.iter().any(|op| op["f"] == "enqueue") {
+            let end = violation.first_end_of_loss().map(|end| end.0);
+            self.lost_messages.extend(record::key_number(&violation.key).zip(end));
+        }
+        self.listing.add(violation);
     }
 
     /// Notes that every kind of anomaly of one violated key has been counted, and that so many of its operations are in none.
@@ -138,8 +128,7 @@ impl Tally {
     /// Counts a violation that the verifier confirmed earlier in the run, unless its key already counts as violated.
     /// Returns false if the key must have had a legal order, which can be told only if the tally `is_whole`.
     pub(crate) fn restore(&mut self, violation: &Violation, is_whole: bool) -> bool {
-        let is_listed = self.violations.iter().any(|listed| listed.key == violation.key);
-        if is_listed || self.violations.len() >= self.limit {
+        if self.is_violated(&violation.key) {
             return true;
         }
         if self.contradicted.contains(&violation.key) {
@@ -156,62 +145,72 @@ impl Tally {
         } else if is_whole {
             return false;
         }
-        *self.violated.entry(violation.kind).or_default() += 1;
-        self.violations.push(violation.clone());
+        self.enter(violation.clone(), |kind| &mut kind.first);
         true
     }
 
-    /// A key that was tried and not decided. Every one is listed.
+    /// A key that was tried and not decided.
     pub fn give_up(&mut self, key: UnknownKey) {
-        self.undecided.push(key);
+        self.undecided_bytes += size_of::<UnknownKey>() + key.key.len() + key.reason.len();
+        match self.undecided_bytes <= MAX_UNDECIDED_BYTES {
+            true => self.undecided.push(key),
+            false => self.unchecked += 1,
+        }
     }
 
     /// A key for which the verifier has confirmed both a witness and a legal order. No later witness can decide it.
     pub fn contradict(&mut self, key: &str) {
         let reason = "a bug in Faultline: the key has both a witness and a legal order".into();
         self.give_up(UnknownKey { key: key.to_owned(), reason });
-        self.contradicted.push(key.to_owned());
+        self.contradicted.insert(key);
     }
 
     /// A key that is unknown because there was no point in trying, as all are after a gap.
     pub fn skip(&mut self, key: UnknownKey) {
         self.unchecked += 1;
-        extend_to(self.limit, &mut self.some_unchecked, [key]);
+        extend_to(self.listing.limit(), &mut self.some_unchecked, [key]);
     }
 
     /// Turns every violated key into an unknown one, since something other than the store may be to blame.
     pub fn withdraw_violations(&mut self, reason: &str) {
-        self.unchecked += std::mem::take(&mut self.violated).values().sum::<u64>();
-        (self.further, self.searched, self.searched_operations) = Default::default();
-        let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
-        let (withdrawn, _) = split_first_and_further(std::mem::take(&mut self.violations));
-        extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
+        for kind in Vec::from_iter(self.kinds()) {
+            self.withdraw_except(kind, &KeySet::default(), reason);
+        }
+        (self.searched, self.searched_operations) = (0, 0);
     }
 
     /// As [`withdraw_violations`](Self::withdraw_violations), for one kind only, and not for the `spared` keys.
     pub fn withdraw(&mut self, kind: Anomaly, spared: &[String], reason: &str) {
-        let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
-        let (mut first, mut further) = split_first_and_further(std::mem::take(&mut self.violations));
-        let mut withdrawn: Vec<_> = first
-            .extract_if(.., |violation| violation.kind == kind && !spared.contains(&violation.key))
-            .collect();
-        let kept = first.iter().filter(|violation| violation.kind == kind).count() as u64;
-        self.unchecked += self.violated.remove(&kind).unwrap_or(0).saturating_sub(kept);
-        self.violated.extend((kept > 0).then_some((kind, kept)));
+        self.withdraw_except(kind, &spared.iter().collect(), reason);
+    }
+
+    pub(crate) fn withdraw_except(&mut self, kind: Anomaly, spared: &KeySet, reason: &str) {
+        let Some(OfKind { first: mut withdrawn, further, mut certain, earliest, latest }) =
+            self.kinds.remove(&kind)
+        else {
+            return;
+        };
+        let kept = withdrawn.take_shared(spared);
+        self.listing.retain(|violation| violation.kind != kind || kept.contains(&violation.key));
+        if kind == Anomaly::LostWrite {
+            self.lost_messages.retain(|&key, _| kept.contains(&record::key_name(key)));
+        }
         // A key that may have had this kind too has not been searched to any conclusion.
-        self.searched = self.searched.saturating_sub(self.further.remove(&kind).unwrap_or(0));
-        further.retain(|violation| violation.kind != kind);
+        self.searched = self.searched.saturating_sub(further.len());
         // A key with an anomaly of another kind is still violated, and counts under that.
-        withdrawn.retain(|violation| {
-            let Some(next) = further.iter().find(|next| next.key == violation.key) else { return true };
-            self.further.entry(next.kind).and_modify(|keys| *keys -= 1);
-            *self.violated.entry(next.kind).or_default() += 1;
-            self.unchecked -= 1;
-            false
-        });
-        self.further.retain(|_, keys| *keys > 0);
-        self.violations = [first, further].concat();
-        extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
+        for other in self.kinds.values_mut() {
+            let still_violated = other.further.take_shared(&withdrawn);
+            withdrawn.take_shared(&still_violated);
+            other.first.merge(still_violated);
+        }
+        if !kept.is_empty() {
+            let certain = certain.take_shared(&kept);
+            self.kinds
+                .insert(kind, OfKind { first: kept, further: KeySet::default(), certain, earliest, latest });
+        }
+        self.unchecked += withdrawn.len();
+        let unknown = withdrawn.iter().map(|key| UnknownKey { key, reason: reason.to_owned() });
+        extend_to(self.listing.limit(), &mut self.some_unchecked, unknown);
     }
 
     /// Adds a tally of other keys.
@@ -220,19 +219,21 @@ impl Tally {
         self.ok_operations += other.ok_operations;
         self.passed += other.passed;
         self.certified += other.certified;
-        for (kind, keys) in other.violated {
-            *self.violated.entry(kind).or_default() += keys;
+        for (kind, more) in other.kinds {
+            let kind = self.kinds.entry(kind).or_default();
+            kind.first.merge(more.first);
+            kind.further.merge(more.further);
+            kind.certain.merge(more.certain);
+            (kind.earliest, kind.latest) = (kind.earliest.min(more.earliest), kind.latest.max(more.latest));
         }
-        for (kind, keys) in other.further {
-            *self.further.entry(kind).or_default() += keys;
-        }
+        self.lost_messages.extend(other.lost_messages);
         self.searched += other.searched;
         self.searched_operations += other.searched_operations;
-        extend_to(self.limit, &mut self.violations, other.violations);
-        self.undecided.extend(other.undecided);
-        self.contradicted.extend(other.contradicted);
+        self.listing.merge(other.listing);
+        other.undecided.into_iter().for_each(|key| self.give_up(key));
+        self.contradicted.merge(other.contradicted);
         self.unchecked += other.unchecked;
-        extend_to(self.limit, &mut self.some_unchecked, other.some_unchecked);
+        extend_to(self.listing.limit(), &mut self.some_unchecked, other.some_unchecked);
     }
 
     pub fn operations(&self) -> u64 {
@@ -245,18 +246,61 @@ impl Tally {
     }
 
     pub fn keys(&self) -> KeyCounts {
-        let violated = self.violated.values().sum();
+        let violated = self.kinds.values().map(|kind| kind.first.len()).sum();
         let unknown = self.undecided.len() as u64 + self.unchecked;
         KeyCounts { total: self.passed + violated + unknown, passed: self.passed, violated, unknown }
     }
 
+    pub(crate) fn kinds(&self) -> impl Iterator<Item = Anomaly> {
+        self.kinds.keys().copied()
+    }
+
+    /// How many keys have each kind of violation, as their first or as a further one.
+    pub(super) fn violated_by_kind(&self) -> BTreeMap<Anomaly, u64> {
+        self.kinds.iter().map(|(&kind, keys)| (kind, keys.first.len() + keys.further.len())).collect()
+    }
+
+    pub(crate) fn is_violated(&self, key: &str) -> bool {
+        self.kinds.values().any(|kind| kind.first.contains(key))
+    }
+
+    /// The keys with a violation that [holds under any clock](Violation::holds_under_any_clock).
+    pub(crate) fn certain(&self) -> KeySet {
+        let mut all = KeySet::default();
+        self.kinds.values().for_each(|kind| all.merge(kind.certain.clone()));
+        all
+    }
+
+    /// At least so many witnesses of a `kind` ended before `time`. It is exact if none did, or all.
+    pub(crate) fn witnesses_before(&self, kind: Anomaly, time: Time) -> u64 {
+        let Some(all) = self.kinds.get(&kind).filter(|all| all.earliest < time.0) else { return 0 };
+        let is_early =
+            |it: &&Violation| it.kind == kind && it.witness_end().is_some_and(|end| end.0 < time.0);
+        match all.latest < time.0 {
+            true => all.first.len() + all.further.len(),
+            false => self.violations().iter().filter(is_early).count().max(1) as u64,
+        }
+    }
+
+    /// [`Violation::first_end_of_loss`], of a queue that has lost a message.
+    pub(crate) fn first_end_of_loss(&self, queue: u64) -> Option<Time> {
+        self.lost_messages.get(&queue).copied().map(Time)
+    }
+
+    /// Some of the violations, and one of each kind at least.
     pub fn violations(&self) -> &[Violation] {
-        &self.violations
+        self.listing.as_slice()
+    }
+
+    /// Drops the violations that the result will have no room for.
+    pub fn trim(&mut self) {
+        self.listing.trim();
     }
 
     /// The operation objects of the listed witnesses, so that their source can fill them out.
     pub fn witnesses_mut(&mut self) -> impl Iterator<Item = &mut serde_json::Value> {
-        self.violations.iter_mut().flat_map(|violation| &mut violation.witness)
+        self.trim();
+        self.listing.iter_mut().flat_map(|violation| &mut violation.witness)
     }
 }
 

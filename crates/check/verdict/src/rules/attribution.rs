@@ -10,7 +10,6 @@ use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::{Answer, Effect, Excuse, Timeline};
-use crate::rules::restored::holds_under_any_clock;
 use crate::rules::{clients, hidden_messages};
 use crate::{ClockReport, Facts, Tally, Violation, known};
 
@@ -96,17 +95,19 @@ impl Attribution {
         let Some(Excuse { during, why, .. }) = losses.min_by_key(|excuse| excuse.during.from.0) else {
             return;
         };
-        let (all, is_early) = (self.tally.violations(), |at: Time| at.0 < during.from.0);
+        let (tally, model) = (&self.tally, facts.plan.workload.model);
         let early =
-            all.iter().filter(|it| last_observation(it, facts.plan.workload.model).is_some_and(is_early));
+            |kind| if has_a_time(kind, model) { tally.witnesses_before(kind, during.from) } else { 0 };
+        let first = facts.first_confirmed_given(|queue| tally.first_end_of_loss(queue));
         let earlier =
-            early.clone().count().max(facts.first_confirmed(all).is_some_and(is_early).into()) as u64;
-        let is_known = |violation: &Violation| known::lists_anomaly(&facts.plan, violation.kind);
+            tally.kinds().map(early).sum::<u64>().max(first.is_some_and(|at| at.0 < during.from.0).into());
+        let (known, new): (Vec<_>, Vec<_>) =
+            tally.kinds().partition(|&kind| known::lists_anomaly(&facts.plan, kind));
         let violated = self.tally.keys().violated;
         if earlier == 0 {
             self.withdraw_violations(why);
-        } else if all.iter().any(is_known) && early.clone().all(is_known) {
-            for kind in BTreeSet::from_iter(all.iter().filter(|it| !is_known(it)).map(|it| it.kind)) {
+        } else if !known.is_empty() && new.iter().all(|&kind| early(kind) == 0) {
+            for kind in new {
                 self.withdrawn.push(format!("{why}, so a later {kind} is not attributed to the store"));
                 self.tally.withdraw(kind, &[], &format!("its history is illegal, but {why}"));
             }
@@ -119,15 +120,13 @@ impl Attribution {
     }
 
     fn withdraw_timed_violations(&mut self, facts: &Facts, why: &str) {
-        let all = self.tally.violations();
-        let upheld = facts.confirmed.iter().filter(|it| it.under_causal_bounds);
-        let certain = all.iter().filter(|it| holds_under_any_clock(it)).chain(upheld);
-        let certain = Vec::from_iter(certain.map(|it| it.key.clone()));
+        let mut certain = self.tally.certain();
+        facts.confirmed.iter().filter(|it| it.under_causal_bounds).for_each(|it| certain.insert(&it.key));
         if certain.is_empty() {
             return self.withdraw_violations(why);
         }
-        for kind in BTreeSet::from_iter(all.iter().map(|it| it.kind)) {
-            self.tally.withdraw(kind, &certain, &format!("its history is illegal, but {why}"));
+        for kind in Vec::from_iter(self.tally.kinds()) {
+            self.tally.withdraw_except(kind, &certain, &format!("its history is illegal, but {why}"));
         }
     }
 
@@ -170,15 +169,12 @@ fn excuse_for_silence(facts: &Facts, excuses: &[Excuse], failure: &StoreFailure)
 
 /// By when everything that makes a witness illegal had happened. `None` if the witness does not show that.
 fn last_observation(violation: &Violation, model: Model) -> Option<Time> {
-    // Such a witness is confirmed against the whole history: a lost message is missed only at the drain.
-    if model.properties().redelivers && violation.kind == Anomaly::LostWrite {
-        return None;
-    }
-    let latest = |op: &serde_json::Value| {
-        let time = op["end"].as_i64().or(op["start"].as_i64())?;
-        Some(time.saturating_add(op["skew_ns"].as_i64().unwrap_or(0)))
-    };
-    violation.witness.iter().map(latest).collect::<Option<Vec<_>>>()?.into_iter().max().map(Time)
+    violation.witness_end().filter(|_| has_a_time(violation.kind, model))
+}
+
+/// The witness of a lost message is confirmed against the whole history, since the message is missed only at the drain.
+fn has_a_time(kind: Anomaly, model: Model) -> bool {
+    !(model.properties().redelivers && kind == Anomaly::LostWrite)
 }
 
 #[cfg(test)]

@@ -66,7 +66,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
-    let Restored { doubts, unexamined, note: of_restored } =
+    let Restored { doubts, unexamined, notes: of_restored } =
         Restored::add_to(&mut tally, facts, &clock, manifest, gaps.is_empty());
     let Availability { mut missed, inconclusive, tried_again } = availability(facts, &analysis.service);
     if !gaps.is_empty() {

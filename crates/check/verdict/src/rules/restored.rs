@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 
 use history::{Anomaly, count};
 use record::Manifest;
-use serde_json::Value as Json;
 
 use crate::migration::Version;
 use crate::{ClockReport, Facts, Tally, Violation};
@@ -17,7 +16,7 @@ pub(crate) struct Restored {
     pub doubts: Vec<String>,
     /// The kinds of violation that an excuse may explain which was lost with the run.
     pub unexamined: BTreeSet<Anomaly>,
-    pub note: Option<String>,
+    pub notes: Vec<String>,
 }
 
 impl Restored {
@@ -33,19 +32,22 @@ impl Restored {
         let trusts_clocks =
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
         let certain =
-            facts.confirmed.iter().filter(|violation| trusts_clocks || holds_under_any_clock(violation));
+            facts.confirmed.iter().filter(|violation| trusts_clocks || violation.holds_under_any_clock());
         let mut unexamined = BTreeSet::new();
         if may_lack_excuses(facts, manifest) {
-            let is_proved = |kind: &Anomaly| {
-                facts.unexcused.contains(kind) || tally.violations().iter().any(|found| found.kind == *kind)
-            };
+            let is_proved =
+                |kind: &Anomaly| facts.unexcused.contains(kind) || tally.kinds().any(|found| found == *kind);
             unexamined.extend(facts.confirmed.iter().map(|kept| kept.kind).filter(|kind| !is_proved(kind)));
         }
         let contradicted = certain.filter(|violation| !tally.restore(violation, is_whole));
         // A message that an early drain did not find may still have been delivered afterwards.
-        let was_drained = |name: &str| facts.drained_at.keys().any(|&key| record::key_name(key) == name);
+        let was_drained = |found: &&Violation| {
+            found.kind == Anomaly::LostWrite
+                && record::key_number(&found.key).is_some_and(|key| facts.drained_at.contains_key(&key))
+        };
+        let (delivered, contradicted): (Vec<_>, Vec<_>) = contradicted.partition(was_drained);
         let mut doubts =
-            Vec::from_iter(contradicted.filter(|found| !was_drained(&found.key)).map(|found| {
+            Vec::from_iter(contradicted.into_iter().map(|found| {
                 format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
             }));
         doubts.extend(left_out(tally, facts).filter(|_| !trusts_clocks));
@@ -57,8 +59,21 @@ impl Restored {
                 count(restored, "key")
             )
         });
-        Restored { doubts, unexamined, note }
+        Restored { doubts, unexamined, notes: note.into_iter().chain(delivered_late(&delivered)).collect() }
     }
+}
+
+/// The run has announced these losses, so its result says what became of them.
+fn delivered_late(losses: &[&Violation]) -> Option<String> {
+    let queues = BTreeSet::from_iter(losses.iter().map(|loss| loss.key.as_str()));
+    let others =
+        (queues.len() > 1).then(|| format!(" and {}", count(queues.len() as u64 - 1, "other queue")));
+    Some(format!(
+        "The lost write that an early drain showed on {}{} is withdrawn, since the store delivered every missing message \
+         later. Raise workload.redelivery if it may hide a message for that long.",
+        queues.first()?,
+        others.unwrap_or_default()
+    ))
 }
 
 /// Whether the run died, and took with it events that may excuse its last violations. A run before version 6 did not note
@@ -84,9 +99,8 @@ pub(crate) fn withdraw_unexamined(tally: &mut Tally, unexamined: &BTreeSet<Anoma
 /// Each violation was confirmed under the measured skew bounds, in the part of its history that those put first. Once a
 /// clock has broken its limit, even a value that nobody wrote may be that of a write which seemed to come later.
 fn left_out(tally: &Tally, facts: &Facts) -> Option<String> {
-    let listed: BTreeSet<_> = tally.violations().iter().map(|violation| &violation.key).collect();
     let confirmed: BTreeSet<_> = facts.confirmed.iter().map(|violation| &violation.key).collect();
-    let keys = confirmed.difference(&listed).count();
+    let keys = confirmed.into_iter().filter(|key| !tally.is_violated(key)).count();
     (keys > 0).then(|| {
         format!(
             "the history of {} seemed illegal during the run, but a clock of the tester's broke the drift limit, and \
@@ -94,22 +108,4 @@ fn left_out(tally: &Tally, facts: &Facts) -> Option<String> {
             count(keys as u64, "key")
         )
     })
-}
-
-/// Whether the witness was confirmed under causal bounds, or is one reply with a value that is no payload. The record has such
-/// a value as text, and no client of a run writes one at any time.
-pub(super) fn holds_under_any_clock(violation: &Violation) -> bool {
-    fn has_text(json: &Json, is_value: bool) -> bool {
-        let holds_values =
-            |field: &str| ["value", "values", "found", "list", "entries", "messages"].contains(&field);
-        match json {
-            Json::String(_) => is_value,
-            Json::Array(items) => items.iter().any(|item| has_text(item, is_value)),
-            Json::Object(fields) => fields.iter().any(|(name, it)| has_text(it, holds_values(name))),
-            _ => false,
-        }
-    }
-    violation.under_causal_bounds
-        || violation.kind == Anomaly::CorruptValue
-            && matches!(&violation.witness[..], [op] if has_text(op, false))
 }

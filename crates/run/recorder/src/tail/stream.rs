@@ -68,11 +68,18 @@ impl StreamTail {
             Found::Lost => return Ok(false),
         };
         self.caught_up = bytes.len() < READ_BYTES / 2;
+        let mut footprint = 0;
         for frame in Frames::new(view.listing.stream, from, &bytes).unbroken() {
+            if footprint >= Timed::BATCH_BYTES {
+                self.caught_up = false;
+                break;
+            }
+            let before = step.ops.len();
             if let Err(malformed) = self.assembler.feed(frame, &mut step.ops) {
                 warn!("{} of {} is malformed: {malformed}", frame.number, view.listing.stream.id);
                 return Ok(false);
             }
+            footprint += Timed::footprint_of(&step.ops[before..]);
             step.chunks.extend(frame.opens_chunk().then_some(frame.number));
         }
         Ok(true)

@@ -3,13 +3,15 @@
 use history::Moment;
 use parking_lot::Mutex;
 use rayon::ScopeFifo;
-use record::{Cursor, Record, Summary};
+use record::{Cursor, Record, Summary, Timed};
 use verdict::{Analysis, CheckConfig, Questions};
 
 use crate::streaming::arrivals::{Arrivals, Batch, Frontier};
 use crate::streaming::traffic::Traffic;
 
-const ROUND_OPS_A_THREAD: usize = 49_152;
+/// About 49,000 operations of registers. Two rounds are in memory at once.
+const ROUND_BYTES_A_THREAD: usize = 5 << 20;
+const MAX_ROUND_BYTES: usize = 160 << 20;
 
 pub(super) struct Source<'a> {
     readers: Vec<Reader<'a>>,
@@ -57,7 +59,8 @@ impl<'a> Source<'a> {
     pub fn read_on<'s>(&'s mut self, scope: &ScopeFifo<'s>) {
         let open: Vec<_> = self.readers.iter_mut().filter(|reader| reader.is_open()).collect();
         let Some(slowest) = open.iter().map(|reader| reader.watermark).min() else { return };
-        let each = (ROUND_OPS_A_THREAD * rayon::current_num_threads()).div_ceil(open.len());
+        let each =
+            (ROUND_BYTES_A_THREAD * rayon::current_num_threads()).min(MAX_ROUND_BYTES).div_ceil(open.len());
         // Operations ahead of the slowest stream must be held in memory, so a stream waits until the slowest has
         // reached its previous watermark.
         for reader in open.into_iter().filter(|reader| reader.previous.min(reader.watermark) <= slowest) {
@@ -102,13 +105,13 @@ impl Reader<'_> {
         self.summary.is_none()
     }
 
-    /// Reads about `most` more operations.
+    /// Reads about `most` more bytes of operations.
     fn read(&mut self, most: usize, spares: &Spares) {
         let mut read = 0;
         while read < most && self.is_open() {
             let batch = spares.take().fill(|ops| self.summary = self.cursor.advance(ops));
             self.traffic.note(batch.ops());
-            read += batch.ops().len();
+            read += Timed::footprint_of(batch.ops());
             self.batches.push(batch);
         }
         (self.previous, self.watermark) = (self.watermark, self.cursor.watermark());

@@ -8,10 +8,11 @@ use anyhow::Result;
 use history::{Anomaly, Moment, Op, OpId, Value};
 use record::{Margin, SuspectClocks};
 use rustc_hash::{FxHashMap, FxHashSet};
-use verdict::Violation;
+use verdict::{Listing, Violation};
 
 use super::{Ending, Lookup, Recheck, UnresolvedKey, gather, number, violation_before};
 use crate::KeyVerdict;
+use crate::streaming::StoredVerdict;
 
 /// A widened operation ends at its driver's next clock exchange, and ten of those take this many nanoseconds.
 const WIDENING_ALLOWANCE: i128 = 1_000_000_000;
@@ -30,8 +31,8 @@ impl Recheck {
         self.violated.keys().any(|key| self.not_widened.contains(key))
     }
 
-    /// Checks the violated keys under causal bounds, in the record up to `watermark`. Returns the violations that hold, for
-    /// the checker to commit, since without the record nobody could tell them from the others.
+    /// Checks the violated keys under causal bounds, in the record up to `watermark`. Returns the first violations that hold,
+    /// for the checker to commit, since without the record nobody could tell them from the others.
     ///
     /// Each key is checked once. A watermark is itself a causal bound, so no later operation is widened to before it.
     pub fn uphold_so_far(
@@ -42,10 +43,12 @@ impl Recheck {
     ) -> Result<Vec<Violation>> {
         let settled = Moment(watermark.0.saturating_sub(WIDENING_ALLOWANCE));
         let is_due = |key: &u64| self.violated.get(key).is_some_and(|it| it.is_violated_before(settled));
-        let (mut upheld, mut due) = (Vec::new(), FxHashSet::default());
+        let (mut upheld, mut due) = (Listing::default(), FxHashSet::default());
         for key in Vec::from_iter(self.not_widened.extract_if(is_due)) {
-            match self.violation(key) {
-                Some(lost) if self.is_proved_by_a_drain(lost.kind) => upheld.push(lost),
+            match self.violated[&key].kind() {
+                Some(kind) if self.is_proved_by_a_drain(kind) => {
+                    self.violation(key).into_iter().for_each(|lost| upheld.add(lost))
+                }
                 _ => _ = due.insert(key),
             }
         }
@@ -56,12 +59,18 @@ impl Recheck {
             bucket.visit(|name, ops| {
                 if let Some(mut key_verdict) = violation_before(&self.check_config, watermark, ops) {
                     self.defer_lost_write(&mut key_verdict);
-                    upheld.extend(self.show(number(name), &key_verdict));
+                    if let KeyVerdict::Violated { kind, explanation, witness, .. } = key_verdict {
+                        upheld.add(self.show(number(name), kind, explanation, &witness));
+                    }
                 }
                 io::Result::Ok(())
             })?;
         }
-        Ok(upheld.into_iter().map(|violation| Violation { under_causal_bounds: true, ..violation }).collect())
+        Ok(upheld
+            .into_vec()
+            .into_iter()
+            .map(|violation| Violation { under_causal_bounds: true, ..violation })
+            .collect())
     }
 
     /// An at-least-once queue's loss rests on no comparison of two clocks.
@@ -73,21 +82,21 @@ impl Recheck {
     pub(super) fn doubt(
         &self,
         clocks: &SuspectClocks,
-        decided: &mut [(UnresolvedKey, KeyVerdict)],
+        decided: &mut [(UnresolvedKey, StoredVerdict)],
         ending: &Ending,
         record: &impl Lookup,
     ) -> Result<()> {
         let is_group = self.check_config.model.group().is_some();
         let (mut is_drained, mut untimed) = (FxHashMap::default(), FxHashMap::default());
         for (UnresolvedKey { key, fits, has_final_read, .. }, key_verdict) in decided.iter_mut() {
-            if !matches!(key_verdict, KeyVerdict::Violated { .. }) {
+            if key_verdict.kind().is_none() {
                 continue;
             }
-            let violation = std::mem::replace(key_verdict, withdrawal(clocks));
+            let violation = std::mem::replace(key_verdict, withdrawal(clocks).into());
             if *fits && !ending.drained_at.contains_key(key) {
                 // A group is drained by its own final read, and a queue only by the run's whole drain.
                 is_drained.insert(*key, if is_group { *has_final_read } else { ending.drained });
-            } else if let Some(violation) = self.untimed(violation) {
+            } else if let Some(violation) = self.untimed(violation.load()?) {
                 untimed.insert(*key, violation);
             }
         }
@@ -100,15 +109,17 @@ impl Recheck {
             let widened = || (timed.key_name(), clocks.widen(timed.op.clone(), timed.margin));
             is_drained.contains_key(&timed.key).then(widened)
         })?;
-        let mut upheld: FxHashMap<_, _> =
-            untimed.into_iter().filter_map(|(key, untimed)| Some((key, untimed.uphold(clocks)?))).collect();
+        let mut upheld: FxHashMap<_, StoredVerdict> = untimed
+            .into_iter()
+            .filter_map(|(key, untimed)| Some((key, untimed.uphold(clocks)?.into())))
+            .collect();
         upheld.retain(|_, key_verdict| key_verdict.is_violated_before(ending.watermark));
         for bucket in histories.into_buckets() {
             bucket.visit(|name, ops| {
                 let key = number(name);
                 let key_verdict = self.decide(ending.watermark, is_drained[&key], ops);
                 if matches!(key_verdict, KeyVerdict::Violated { .. }) {
-                    upheld.insert(key, key_verdict);
+                    upheld.insert(key, key_verdict.into());
                 }
                 io::Result::Ok(())
             })?;

@@ -40,6 +40,7 @@ pub fn lost_messages(
             let key = number(part);
             let DrainedQueue { at, operations, .. } = drained[&key];
             let violation = Some(decide(check_config, at, ops)).filter(|it| it.is_violated_before(until));
+            let violation = violation.map(Into::into);
             if violation.is_some() {
                 violated.push(Suspect { key, operations, since: until, stuck_window: None, violation });
             }

@@ -30,6 +30,7 @@ use verdict::{Analysis, CheckConfig, UnknownKey, Violation, Writes};
 
 use self::further::{Subject, Subjects};
 use crate::KeyVerdict;
+use crate::streaming::StoredVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
 use crate::streaming::overwrites::Overwrites;
@@ -57,7 +58,14 @@ pub struct Suspect {
     pub since: Moment,
     pub(crate) stuck_window: Option<StuckWindow>,
     /// The violation, if the key's shard already has a confirmed witness.
-    pub violation: Option<KeyVerdict>,
+    pub violation: Option<StoredVerdict>,
+}
+
+/// Drops the windows that [`Recheck::open`] would not use. A million suspects may wait while it reads the record.
+pub(crate) fn drop_unused_windows(suspects: &mut [Suspect]) {
+    for Suspect { operations, stuck_window, .. } in suspects.iter_mut().skip(EXCERPTS_AT_ONCE) {
+        stuck_window.take_if(|window| *operations <= BUSY_KEY && !window.may_lack_pending);
+    }
 }
 
 /// A key that its shard did not follow to the end.
@@ -78,7 +86,8 @@ pub struct Recheck {
     check_config: CheckConfig,
     /// Suspects whose history has not been read, and the watermark that each got stuck at.
     unread: FxHashMap<u64, Moment>,
-    violated: BTreeMap<u64, KeyVerdict>,
+    violated: BTreeMap<u64, StoredVerdict>,
+    first_of_kind: BTreeMap<Anomaly, u64>,
     /// The suspects that can be held whole, and have not been checked under causal bounds.
     not_widened: FxHashSet<u64>,
 }
@@ -97,8 +106,8 @@ pub struct Ending {
 
 impl Recheck {
     pub fn new(check_config: CheckConfig) -> Recheck {
-        let (unread, violated, not_widened) = Default::default();
-        Recheck { check_config, unread, violated, not_widened }
+        let (unread, violated, first_of_kind, not_widened) = Default::default();
+        Recheck { check_config, unread, violated, first_of_kind, not_widened }
     }
 
     /// Confirms the violations that an excerpt can prove, and keeps the other suspects for a reading of the record.
@@ -111,8 +120,8 @@ impl Recheck {
                 self.not_widened.insert(key);
             }
             let stuck_window = stuck_window.filter(|_| index < EXCERPTS_AT_ONCE || operations > BUSY_KEY);
-            if let Some(key_verdict) = violation {
-                self.add_violation(key, key_verdict);
+            if let Some(stored) = violation {
+                self.add_violation(key, stored.load()?);
             } else if let Some(stuck_window) = stuck_window
                 && let Some(key_verdict) =
                     excerpt::find_violation(key, stuck_window, &self.check_config.limits(), record)?
@@ -157,16 +166,22 @@ impl Recheck {
         self.violated.keys().copied()
     }
 
-    pub fn violation(&self, key: u64) -> Option<Violation> {
-        self.show(key, self.violated.get(&key)?)
+    /// For each kind that has been confirmed, the first key that had it.
+    pub fn first_of_each_kind(&self) -> impl Iterator<Item = u64> {
+        self.first_of_kind.values().copied()
     }
 
-    fn show(&self, key: u64, key_verdict: &KeyVerdict) -> Option<Violation> {
-        let KeyVerdict::Violated { kind, explanation, witness, .. } = key_verdict else { return None };
+    /// `None` also if the witness can't be read back. That error ends the check when it closes.
+    pub fn violation(&self, key: u64) -> Option<Violation> {
+        let (kind, explanation, witness) = self.violated.get(&key)?.read().ok()??;
+        Some(self.show(key, kind, explanation, &witness))
+    }
+
+    fn show(&self, key: u64, kind: Anomaly, explanation: String, witness: &[Op]) -> Violation {
         let streams = witness.iter().filter_map(|op| Some(op.host?.index() + 1)).max().unwrap_or(0);
         let (header, key) = (Header::of_run(self.check_config.model, streams), key_name(key));
         let witness = witness.iter().map(|op| history::jsonl::object(&header, &key, op)).collect();
-        Some(Violation::new(key, *kind, explanation.clone(), witness))
+        Violation::new(key, kind, explanation, witness)
     }
 
     /// Decides `keys`, which are all that the shards left undecided.
@@ -181,8 +196,8 @@ impl Recheck {
         let (check_config, model) = (self.check_config, self.check_config.model.properties());
         let trusts_later_ops = model.overwrites && ending.operations > SHORT_RECORD;
         let is_wanted = |UnresolvedKey { key, fits, is_violated, .. }: &&UnresolvedKey| {
-            let is_settled =
-                *is_violated || trusts_later_ops && self.violated.get(key).is_some_and(is_minimal);
+            let is_settled = *is_violated
+                || trusts_later_ops && self.violated.get(key).is_some_and(StoredVerdict::is_minimal);
             !is_settled && (model.redelivers || *fits)
         };
         let wanted: FxHashMap<u64, &UnresolvedKey> =
@@ -193,12 +208,13 @@ impl Recheck {
             let part = parts::part_of(&check_config, *operations, &timed.op);
             Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
         })?;
+        drop(wanted);
         let mut checked = self.check_whole(histories, ending, analysis, evidence)?;
 
         if model.overwrites && ending.watermark == Moment::NEVER {
             let is_undecided = |key: &u64| {
                 let whole = checked.get(key).map(|(key_verdict, _)| key_verdict);
-                !self.violated.contains_key(key) && matches!(whole, None | Some(KeyVerdict::Unknown { .. }))
+                !self.violated.contains_key(key) && whole.is_none_or(StoredVerdict::is_unknown)
             };
             let undecided =
                 keys.iter().map(|unresolved_key| unresolved_key.key).filter(is_undecided).collect();
@@ -206,8 +222,8 @@ impl Recheck {
             keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
 
             let lacks_witness = |UnresolvedKey { key, .. }: &&UnresolvedKey| {
-                !self.violated.get(key).is_some_and(is_minimal)
-                    && matches!(checked.get(key), None | Some((KeyVerdict::Unknown { .. }, _)))
+                !self.violated.get(key).is_some_and(StoredVerdict::is_minimal)
+                    && checked.get(key).is_none_or(|(whole, _)| whole.is_unknown())
             };
             let registers = keys
                 .iter()
@@ -217,12 +233,14 @@ impl Recheck {
             checked.extend(violations.into_iter().map(|(key, key_verdict)| (key, (key_verdict, 1))));
         }
 
-        let (mut decided, mut losses) = (Vec::new(), FxHashMap::default());
-        for unresolved_key in keys {
-            let UnresolvedKey { key, operations, later_ops, .. } = &unresolved_key;
-            let violation = self.violated.remove(key).map(|found| self.reconsider(found, later_ops));
+        let (mut decided, mut losses) = (Vec::with_capacity(keys.len()), FxHashMap::default());
+        for mut unresolved_key in keys {
+            let UnresolvedKey { key, operations, later_ops, .. } = &mut unresolved_key;
+            let violation = self.violated.remove(key).map(StoredVerdict::load).transpose()?;
+            let violation = violation.map(|found| self.reconsider(found, &std::mem::take(later_ops)));
             let (whole, lost) = checked.remove(key).unzip();
-            losses.extend(lost.map(|lost| (*key, lost)));
+            let whole = whole.map(StoredVerdict::load).transpose()?;
+            losses.extend(lost.filter(|&lost| lost != 1).map(|lost| (*key, lost)));
             let key_verdict = match whole {
                 // The message that an early drain did not find was delivered afterwards.
                 Some(passed @ KeyVerdict::Passed { .. }) if ending.drained_at.contains_key(key) => passed,
@@ -232,8 +250,9 @@ impl Recheck {
                 }
                 whole => combine(violation, whole, *operations),
             };
-            decided.push((unresolved_key, key_verdict));
+            decided.push((unresolved_key, StoredVerdict::from(key_verdict)));
         }
+        drop(checked);
         let clocks = SuspectClocks::of(&analysis.streams, check_config.model);
         if let Some(clocks) = &clocks {
             self.doubt(clocks, &mut decided, ending, record)?;
@@ -241,7 +260,8 @@ impl Recheck {
 
         let evidence = &mut evidence::Writer::new(evidence);
         let mut violated = Subjects::default();
-        for (unresolved_key, mut key_verdict) in decided {
+        for (unresolved_key, stored) in decided {
+            let mut key_verdict = stored.load()?;
             let UnresolvedKey { key, has_final_read, is_violated, .. } = unresolved_key;
             let name = key_name(key);
             if ending.watermark < Moment::NEVER || !(has_final_read || ending.drained) {
@@ -258,8 +278,10 @@ impl Recheck {
                 }
                 KeyVerdict::Passed { .. } | KeyVerdict::Unknown { .. } => {}
             }
-            let subject = Subject::of(&unresolved_key, check_config.model, ending);
-            violated.extend(subject.reported_for(&key_verdict).map(|subject| (key, subject)));
+            if check_config.searches_violated_keys {
+                let subject = Subject::of(&unresolved_key, check_config.model, ending);
+                violated.extend(subject.reported_for(&key_verdict).map(|subject| (key, subject)));
+            }
             key_verdict.enter(&mut analysis.tally, &ending.header, &name);
         }
         if check_config.searches_violated_keys && clocks.is_none() && ending.watermark == Moment::NEVER {
@@ -281,7 +303,10 @@ impl Recheck {
 
     fn add_violation(&mut self, key: u64, mut key_verdict: KeyVerdict) {
         self.defer_lost_write(&mut key_verdict);
-        self.violated.insert(key, key_verdict);
+        if let Some(kind) = key_verdict.kind() {
+            self.first_of_kind.entry(kind).or_insert(key);
+        }
+        self.violated.insert(key, key_verdict.into());
     }
 
     /// Until a key's final read or drain, a missing write may yet come back, and is not called lost.
@@ -317,8 +342,12 @@ impl Recheck {
         ending: &Ending,
         analysis: &mut Analysis,
         evidence: &mut (impl Write + Send),
-    ) -> io::Result<FxHashMap<u64, (KeyVerdict, u64)>> {
-        let results = Mutex::new((FxHashMap::default(), analysis, evidence::Writer::new(evidence)));
+    ) -> io::Result<FxHashMap<u64, (StoredVerdict, u64)>> {
+        let results = Mutex::new((
+            FxHashMap::<_, (StoredVerdict, _)>::default(),
+            analysis,
+            evidence::Writer::new(evidence),
+        ));
         let check_one = |part: &str, ops: &[Op]| {
             let key = number(part);
             let mut key_verdict = match ending.drained_at.get(&key) {
@@ -342,11 +371,11 @@ impl Recheck {
                     evidence.order(key, order.iter().map(|&index| ops[index as usize].id))?;
                 }
             }
-            let joined = match key_verdicts.remove(&key) {
-                Some((other, also_lost)) => (parts::join(key_verdict, other), lost + also_lost),
+            let (joined, lost) = match key_verdicts.remove(&key) {
+                Some((other, also_lost)) => (parts::join(key_verdict, other.load()?), lost + also_lost),
                 None => (key_verdict, lost),
             };
-            key_verdicts.insert(key, joined);
+            key_verdicts.insert(key, (joined.into(), lost));
             io::Result::Ok(())
         };
         histories.into_buckets().into_par_iter().try_for_each(|bucket| bucket.visit(check_one))?;
@@ -400,7 +429,7 @@ pub(crate) fn violation_before(
 
 /// Whether a witness that was found during the run is certainly minimal. Swaps that were under way then counted as plain
 /// writes, which can explain a refusal or lead to a pending swap, and so can make more operations seem necessary.
-fn is_minimal(key_verdict: &KeyVerdict) -> bool {
+pub(crate) fn is_minimal(key_verdict: &KeyVerdict) -> bool {
     let KeyVerdict::Violated { witness, .. } = key_verdict else { return false };
     witness.len() <= 3 && witness.iter().all(|op| op.reply() != Some(&Reply::Refused(Found::Untold)))
 }

@@ -24,6 +24,7 @@ use self::search::{Further, Search};
 use self::windows::{WINDOW, Windows};
 use super::{Ending, Lookup, UnresolvedKey, gather, losses, number, parts, second_pass};
 use crate::KeyVerdict;
+use crate::streaming::StoredVerdict;
 
 /// A key to be searched. The record must have no gap.
 #[derive(Clone, Copy)]
@@ -58,7 +59,7 @@ pub(super) fn first_violations(
     check_config: &CheckConfig,
     registers: &Subjects,
     record: &impl Lookup,
-) -> Result<Vec<(u64, KeyVerdict)>> {
+) -> Result<Vec<(u64, StoredVerdict)>> {
     let found = confirm_by_excerpts(search_windows(check_config, registers, record)?, record)?;
     Ok(found
         .into_iter()

@@ -12,6 +12,7 @@ use verdict::{Tally, Violation};
 use super::replies::{anomalies_in, hides_a_loss};
 use super::waivers::Waivers;
 use crate::KeyVerdict;
+use crate::streaming::StoredVerdict;
 
 /// One confirmed witness of each kind is enough, and nearly every one is confirmed.
 const CANDIDATES_OF_A_KIND: usize = 3;
@@ -39,7 +40,7 @@ pub(super) struct Search {
 /// A key's violations other than the one that it is already reported for, one of each kind.
 #[derive(Default)]
 pub(crate) struct Further {
-    pub violations: Vec<KeyVerdict>,
+    pub violations: Vec<StoredVerdict>,
     /// Whether the key may have an anomaly of yet another kind.
     pub is_partial: bool,
     /// How many operations the anomalies involve.
@@ -147,7 +148,7 @@ impl Search {
                     unconfirmed.push(kind)
                 }
                 KeyVerdict::Violated { kind, .. } if is_listed(&further, kind) => {}
-                violation @ KeyVerdict::Violated { .. } => further.violations.push(violation),
+                violation @ KeyVerdict::Violated { .. } => further.violations.push(violation.into()),
                 _ => unconfirmed.push(kind),
             }
         }
@@ -178,7 +179,9 @@ impl Further {
         evidence: &mut evidence::Writer<impl Write>,
     ) -> io::Result<()> {
         for violation in self.violations {
-            let KeyVerdict::Violated { proof, kind, explanation, witness } = violation else { continue };
+            let KeyVerdict::Violated { proof, kind, explanation, witness } = violation.load()? else {
+                continue;
+            };
             evidence.witness(key, &witness)?;
             let witness = witness.iter().map(|op| jsonl::object(header, key, op)).collect();
             tally.violate_again(proof, Violation::new(key.to_owned(), kind, explanation, witness));
