@@ -57,7 +57,14 @@ fn check(model: Model, steps: impl Iterator<Item = (u64, Call, Reply)>) -> (KeyC
 fn save(folder: &Path, steps: impl Iterator<Item = (u64, Call, Reply)>) {
     const MS: i64 = 1_000_000;
     let stream = Stream { id: StreamId(0), salt: 7 };
-    let (mut encoder, mut bytes, mut recorded) = (Encoder::new(stream, 0..1, CHUNK_BYTES), Vec::new(), 0);
+    let (mut encoder, mut recorded, mut next) = (Encoder::new(stream, 0..1, CHUNK_BYTES), 0, FrameNo(0));
+    fs::create_dir(folder.join("recorder-0")).unwrap();
+    let mut write = |encoder: &mut Encoder| {
+        let frame = encoder.cut().unwrap().unwrap();
+        let name = FileName { stream, first: std::mem::replace(&mut next, frame.end.frame), serial: 0 };
+        fs::write(folder.join("recorder-0").join(name.to_string()), &frame.bytes).unwrap();
+        frame.end
+    };
     let exchange = |now| Exchange { sent: Local(now), received: Local(now), stamp: Time(now), leap_ns: 0 };
     encoder.exchange(exchange(0));
     for (key, call, reply) in steps {
@@ -68,17 +75,13 @@ fn save(folder: &Path, steps: impl Iterator<Item = (u64, Call, Reply)>) {
         encoder.finish(0, &Finish { sent, received, answer: Answer::Ok(reply), revisions: None }, &[]);
         if recorded % 10 == 0 {
             encoder.exchange(exchange(now + MS / 2));
-            bytes.extend(encoder.cut().unwrap().into_iter().flat_map(|frame| frame.bytes));
+            write(&mut encoder);
         }
     }
     encoder.exchange(exchange((recorded + 1) * MS));
     encoder.close();
-    let frame = encoder.cut().unwrap().unwrap();
-    bytes.extend(&frame.bytes);
-    fs::create_dir(folder.join("recorder-0")).unwrap();
-    let name = FileName { stream, first: FrameNo(0), serial: 0 };
-    fs::write(folder.join("recorder-0").join(name.to_string()), bytes).unwrap();
-    let closure = Closure { end: frame.end, proof: Proof::Counted, at: Some(Time((recorded + 2) * MS)) };
+    let closure =
+        Closure { end: write(&mut encoder), proof: Proof::Counted, at: Some(Time((recorded + 2) * MS)) };
     let streams = vec![Sealed { stream, driver: "driver-0".into(), workers: 0..1, closure }];
     Manifest { streams, recorded: recorded as u64, machines: 1, ..Manifest::default() }.save(folder).unwrap();
 }

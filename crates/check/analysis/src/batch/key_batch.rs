@@ -65,9 +65,11 @@ impl KeyBatch {
             context,
         };
         let buckets = self.ops.into_buckets().into_iter().par_bridge();
-        buckets
+        let mut totals = buckets
             .map(|bucket| workers.bucket(bucket))
-            .try_reduce(|| Totals::new(&self.limits), |a, b| Ok(a.merged(b)))
+            .try_reduce(|| Totals::new(&self.limits), |a, b| Ok(a.merged(b)))?;
+        totals.tally.trim();
+        Ok(totals)
     }
 }
 

@@ -74,17 +74,23 @@ impl Listing {
         let mut ranked = Vec::from_iter(self.violations.iter().map(rank).zip(0..));
         ranked.sort_unstable();
         let (mut is_kept, mut sorts) = (vec![false; ranked.len()], BTreeSet::new());
-        let mut bytes = 0;
-        for (place, (rank, index)) in ranked.into_iter().enumerate() {
-            let violation: &Violation = &self.violations[index];
-            bytes += violation.footprint();
-            let is_beyond = |cutoff: &Option<Rank>| cutoff.as_ref().is_some_and(|cutoff| *cutoff <= rank);
-            if !is_beyond(&self.cutoff) && (place >= self.limit || bytes > self.max_bytes()) {
-                self.cutoff = Some(rank.clone());
-            }
+        for &(_, index) in &ranked {
             // A kind keeps a witness even if those that rest on the clocks are withdrawn.
-            let is_first = sorts.insert((violation.kind, violation.holds_under_any_clock()));
-            is_kept[index] = is_first || !is_beyond(&self.cutoff);
+            let violation: &Violation = &self.violations[index];
+            is_kept[index] = sorts.insert((violation.kind, violation.holds_under_any_clock()));
+        }
+        ranked.retain(|&(_, index)| !is_kept[index]);
+        let mut bytes = 0;
+        for (place, (rank, index)) in (sorts.len()..).zip(ranked) {
+            bytes += self.violations[index].footprint();
+            if self.cutoff.as_ref().is_some_and(|cutoff| *cutoff <= rank) {
+                break;
+            }
+            if place >= self.limit || bytes > self.max_bytes() {
+                self.cutoff = Some(rank);
+                break;
+            }
+            is_kept[index] = true;
         }
         let mut is_kept = is_kept.into_iter();
         self.retain(|_| is_kept.next() == Some(true));

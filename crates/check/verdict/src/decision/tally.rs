@@ -12,6 +12,8 @@ use verifier::{Certified, Confirmed};
 
 use super::{KeySet, Listing, Violation};
 
+/// More than a plan may have.
+const MAX_QUEUES: usize = 1 << 15;
 /// The text of the undecided keys that are listed.
 const MAX_UNDECIDED_BYTES: usize = 4 << 20;
 
@@ -40,7 +42,7 @@ pub struct Tally {
     certified: OpSetDigest,
     /// Each has at least one key.
     kinds: BTreeMap<Anomaly, OfKind>,
-    /// For each queue that lost a message, [`Violation::first_end_of_loss`].
+    /// For the lowest keys that lost a write, which in a run of queues are all, [`Violation::first_end_of_loss`].
     lost_messages: BTreeMap<u64, i64>,
     /// The violated keys that are known to have no anomaly of any other kind.
     pub(super) searched: u64,
@@ -112,11 +114,16 @@ impl Tally {
         if violation.holds_under_any_clock() {
             kind.certain.insert(&violation.key);
         }
-        if violation.witness.iter().any(|op| op["f"] == "enqueue") {
-            let end = violation.first_end_of_loss().map(|end| end.0);
-            self.lost_messages.extend(record::key_number(&violation.key).zip(end));
+        if let Some((key, end)) = record::key_number(&violation.key).zip(violation.first_end_of_loss()) {
+            self.note_loss(key, end.0);
         }
         self.listing.add(violation);
+    }
+
+    fn note_loss(&mut self, key: u64, end: i64) {
+        if self.lost_messages.insert(key, end).is_none() && self.lost_messages.len() > MAX_QUEUES {
+            self.lost_messages.pop_last();
+        }
     }
 
     /// Notes that every kind of anomaly of one violated key has been counted, and that so many of its operations are in none.
@@ -226,7 +233,7 @@ impl Tally {
             kind.certain.merge(more.certain);
             (kind.earliest, kind.latest) = (kind.earliest.min(more.earliest), kind.latest.max(more.latest));
         }
-        self.lost_messages.extend(other.lost_messages);
+        other.lost_messages.into_iter().for_each(|(key, end)| self.note_loss(key, end));
         self.searched += other.searched;
         self.searched_operations += other.searched_operations;
         self.listing.merge(other.listing);
