@@ -111,6 +111,17 @@ fn thousands_of_large_witnesses_are_not_held_in_memory() {
     assert!((keys.violated, keys.total) == (4000, 4000) && mib < 400, "{keys:?} in {mib} MiB");
 }
 
+/// The damaged values take 500 MiB together.
+#[test]
+fn a_key_with_thousands_of_damaged_replies_is_not_held_whole() {
+    let _turn = TURN.lock();
+    let damaged = |seq: u64| Reply::Saw(Some(format!("{seq}{}", "x".repeat(128 << 10)).as_str().into()));
+    for (model, call) in [(Model::Register, Call::Read), (Model::AtLeastOnceQueue, Call::Dequeue)] {
+        let (keys, mib) = check(model, (0..4000).map(|seq| (0, call.clone(), damaged(seq))));
+        assert!((keys.violated, keys.total) == (1, 1) && mib < 300, "{model}: {keys:?} in {mib} MiB");
+    }
+}
+
 #[test]
 fn known_bug_w_83_a_checker_keeps_to_its_budget_however_many_messages_wait() {
     let _turn = TURN.lock();

@@ -21,6 +21,8 @@ use crate::source::Source;
 
 /// A key with more operations than this is long.
 const MAX_HELD: usize = 100_000;
+/// An operation counts once more for each so many bytes, so that a key of large replies is long too.
+const BYTES_OF_AN_OPERATION: usize = 1280;
 
 /// Something that the folder says about a key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,12 +49,16 @@ impl Keys<'_> {
     /// Calls `enter` once for each key of the `bucket`.
     pub fn confirm(&self, bucket: Bucket<Item>, mut enter: impl FnMut(&str, IsLegal)) -> io::Result<()> {
         let mut short = vec![];
-        if bucket.items() <= MAX_HELD || self.source.header.model.group().is_some() {
+        // A list takes up to four times its packed size.
+        let is_small =
+            bucket.items() <= MAX_HELD && bucket.footprint() <= MAX_HELD * BYTES_OF_AN_OPERATION / 4;
+        if is_small || self.source.header.model.group().is_some() {
             short.push(bucket);
         } else {
             let (mut lengths, mut rest) = (FxHashMap::<String, usize>::default(), Groups::new(MEMORY));
-            bucket.each(|key, _| {
-                *lengths.entry(key.to_owned()).or_default() += 1;
+            bucket.each(|key, item| {
+                let bytes = if let Item::Op(op) = item { op.footprint() } else { 0 };
+                *lengths.entry(key.to_owned()).or_default() += 1 + bytes / BYTES_OF_AN_OPERATION;
                 Ok(())
             })?;
             let mut entered = FxHashSet::default();

@@ -11,6 +11,9 @@ use rustc_hash::FxHashMap;
 
 use crate::Certified;
 
+/// How much of the damaged messages is kept, for all queues together.
+const MAX_DAMAGED_BYTES: usize = 16 << 20;
+
 /// A set of messages, each a queue and a value. It is trusted as memory is, so it must fail if its storage is damaged.
 pub trait Enqueues {
     fn add(&mut self, queue: u64, value: i64) -> io::Result<()>;
@@ -38,6 +41,7 @@ pub struct Ledger<E> {
     /// The deliveries that have yet to be matched, with their ends.
     unmatched: Vec<(u64, Value, Moment)>,
     queues: FxHashMap<u64, Account>,
+    damaged_bytes: usize,
 }
 
 #[derive(Default)]
@@ -61,7 +65,8 @@ pub struct Balance {
 pub enum Discrepancy {
     /// These were delivered and never enqueued, or were lost. The queue's other messages are legal.
     Messages(Vec<Value>),
-    /// The queue has an operation that no run sends to one, or a delivery that came long after its watermark.
+    /// The queue has an operation that no run sends to one, a delivery that came long after its watermark, or
+    /// damaged messages that there was no room for.
     Undecided,
 }
 
@@ -69,7 +74,7 @@ impl<E: Enqueues> Ledger<E> {
     /// `old` must be empty.
     pub fn new(old: E) -> Ledger<E> {
         let (recent, owed, unmatched, queues) = Default::default();
-        Ledger { old, old_until: Moment::BEGINNING, recent, owed, unmatched, queues }
+        Ledger { old, old_until: Moment::BEGINNING, recent, owed, unmatched, queues, damaged_bytes: 0 }
     }
 
     /// Operations may come in any order between two calls of [`advance`](Self::advance).
@@ -104,7 +109,14 @@ impl<E: Enqueues> Ledger<E> {
                 continue;
             }
             if ended < watermark {
-                self.queues.entry(queue).or_default().unexplained.push(value.clone());
+                let account = self.queues.entry(queue).or_default();
+                let bytes = if let Value::Text(text) = &value { text.len() } else { 0 };
+                if self.damaged_bytes + bytes <= MAX_DAMAGED_BYTES {
+                    self.damaged_bytes += bytes;
+                    account.unexplained.push(value.clone());
+                } else {
+                    account.is_undecided = true;
+                }
                 unexplained.push((queue, value));
             } else {
                 self.unmatched.push((queue, value, ended));

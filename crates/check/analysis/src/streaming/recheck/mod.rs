@@ -6,6 +6,7 @@
 //! is read again for the key's whole history, and the key is checked as in a file.
 
 mod clocks;
+mod damage;
 mod early_drains;
 mod excerpt;
 mod further;
@@ -24,8 +25,6 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use record::{SuspectClocks, Timed, key_name};
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use verdict::{Analysis, CheckConfig, UnknownKey, Violation, Writes};
 
 use self::further::{Subject, Subjects};
@@ -435,16 +434,18 @@ pub(crate) fn is_minimal(key_verdict: &KeyVerdict) -> bool {
 }
 
 /// Groups the `item` of each operation that has one by its name. The record is read only if `any` may have one.
-fn gather<T: Serialize + DeserializeOwned>(
+fn gather(
     any: bool,
     until: Moment,
     record: &impl Lookup,
-    mut item: impl FnMut(&Timed) -> Option<(String, T)>,
-) -> Result<Groups<T>> {
-    let mut groups = Groups::new(MEMORY);
+    mut item: impl FnMut(&Timed) -> Option<(String, Op)>,
+) -> Result<Groups<Op>> {
+    let (mut groups, mut damage) = (Groups::new(MEMORY), damage::Damage::default());
     if any {
-        record
-            .scan(until, &mut |timed| item(timed).map_or(Ok(()), |(name, item)| groups.add(&name, &item)))?;
+        record.scan(until, &mut |timed| {
+            let Some((name, op)) = item(timed) else { return Ok(()) };
+            damage.admit(&name, op).map_or(Ok(()), |op| groups.add(&name, &op))
+        })?;
     }
     Ok(groups)
 }
