@@ -304,6 +304,7 @@ fn an_append_is_lost_if_it_is_missing_after_the_last_read_that_saw_it() {
         let mut ops = in_turn([append(1), list(&[1]), list(&[]), list(&[]), list(&[])]);
         ops[1].outcome = Outcome::Ok { end: Time(25), reply: list(&[1]).1.unwrap() };
         ops.truncate(3 + later_reads);
-        assert_eq!(kind(Model::Append, &ops), expected, "{later_reads} later reads");
+        let CheckResult::Illegal { kind, .. } = find(Model::Append, &ops) else { panic!("it is legal") };
+        assert_eq!(kind, expected, "{later_reads} later reads");
     }
 }
