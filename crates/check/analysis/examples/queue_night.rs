@@ -41,6 +41,9 @@ struct Arguments {
     /// In the whole run, of which this checker gets half.
     #[arg(long, default_value_t = 864_000_000)]
     operations: u64,
+    /// How many operations the checker takes at a time. One that is catching up takes 131,072.
+    #[arg(long, default_value_t = ROUND)]
+    round: u64,
 }
 
 /// A correct store, and its load.
@@ -63,7 +66,7 @@ struct Slot {
 }
 
 fn main() -> Result<()> {
-    let Arguments { model, operations } = Arguments::parse();
+    let Arguments { model, operations, round } = Arguments::parse();
     let model: Model = serde_json::from_value(model.into())?;
     let check_config = CheckConfig {
         model,
@@ -92,7 +95,7 @@ fn main() -> Result<()> {
     advance(first, Moment::BEGINNING)?;
     for tenth in 1..=10 {
         while night.issued < night.length / 10 * tenth {
-            let ops = (0..ROUND).map(|_| night.next()).collect();
+            let ops = (0..round).map(|_| night.next()).collect();
             advance(ops, night.now().earliest(SKEW))?;
         }
         let (seconds, queues) = (began.elapsed().as_secs(), night.next_key);

@@ -361,6 +361,33 @@ fn a_long_keys_value_that_was_read_too_early_by_a_stalled_clock_is_not_reported_
 }
 
 #[test]
+fn a_key_that_is_too_long_to_hold_keeps_its_violation_exactly_if_that_holds_under_causal_bounds() {
+    let value = Value::Int(OpId { worker: 1, seq: 0 }.value());
+    let models = [
+        ("register", Call::Write(value.clone()), Call::Read),
+        ("fifo-queue", Call::Enqueue(value), Call::Dequeue),
+    ];
+    for (model, write, read) in models {
+        let finds_nothing = |ms| (0, ms, read.clone(), Reply::Saw(None));
+        let keys = |read_ms| {
+            let ops = (1500..4500)
+                .map(finds_nothing)
+                .chain([(1, 5045, write.clone(), Reply::Done), finds_nothing(read_ms)]);
+            let plan = format!("workload.model = '{model}'").leak();
+            let run = Run { plan, drivers: [stalling, |now| now], ..Run::of(ops.collect()) };
+            let (folder, plan) = (tempfile::tempdir().unwrap(), run.facts().plan);
+            run.save_record(folder.path());
+            let check_config = CheckConfig { key_memory: 256 << 10, ..CheckConfig::of(&plan) };
+            let record = Record::open(folder.path()).unwrap();
+            let keys =
+                check_record(&record, &check_config, &Questions::default(), None).unwrap().tally.keys();
+            (keys.violated, keys.unknown)
+        };
+        assert_eq!([keys(5500), keys(5060)], [(1, 0), (0, 1)], "{model}");
+    }
+}
+
+#[test]
 fn a_violation_that_holds_under_causal_bounds_is_reported_as_it_is_exported_whatever_the_clocks_did() {
     let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5500, false)) };
     let (analysis, export) = (run.analyse(&Questions::default()), run.export(false));

@@ -12,7 +12,7 @@ use history::{
     Time, Value, jsonl,
 };
 use record::{Margin, Timed};
-use synthetic::{MILLISECOND, Mix, Recipe};
+use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
 use verdict::{Analysis, CheckConfig, Questions};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -57,11 +57,15 @@ impl InMemory {
     }
 
     fn check_until(&self, gap: Moment, model: Model, watermarks: &[i128]) -> Analysis {
+        self.check_within(KEY_MEMORY, gap, model, watermarks)
+    }
+
+    fn check_within(&self, key_memory: u64, gap: Moment, model: Model, watermarks: &[i128]) -> Analysis {
         let check_config = CheckConfig {
             model,
             all_keys_are_home_keys: false,
             key_timeout: TIME_LIMIT,
-            key_memory: KEY_MEMORY,
+            key_memory,
             keep_certificates: false,
             searches_violated_keys: true,
             payloads: Default::default(),
@@ -238,6 +242,86 @@ fn long_registers_with_many_pending_writes_and_silent_refusals_pass() {
         ops.sort_by_key(Op::earliest);
         let watermarks: Vec<i128> = ops.iter().step_by(20).map(|op| op.earliest().0).collect();
         InMemory(ops).assert_passes(Model::Register, &watermarks);
+    }
+}
+
+/// Seed 13 has more pending writes than a window has room for, and in seed 69 a refusal follows two concurrent writes.
+#[test]
+fn long_registers_whose_pending_writes_all_land_late_pass_in_little_memory() {
+    for seed in 0..100 {
+        let plain = Recipe::new(Model::Register, 12_000);
+        let mix = Mix { delete: [0, 0, 0, 5, 5][seed as usize % 5], ..plain.mix };
+        let mut ops =
+            Recipe { seed, mix, unknown: 0.15, landing: 1.0, late: 3000 * MILLISECOND, ..plain }.generate();
+        ops.sort_by_key(Op::earliest);
+        let watermarks: Vec<i128> = ops.iter().step_by(20).map(|op| op.earliest().0).collect();
+        let analysis =
+            InMemory(ops).check_within(SMALL_KEY_MEMORY, Moment::NEVER, Model::Register, &watermarks);
+        assert_eq!(analysis.tally.keys().passed, 1, "seed {seed}");
+    }
+}
+
+impl InMemory {
+    /// With a round for every 50 operations.
+    fn check_long(mut ops: Vec<Op>, model: Model, key_memory: u64, gap: Moment) -> Analysis {
+        ops.sort_by_key(Op::earliest);
+        let watermarks: Vec<i128> = ops.iter().step_by(50).map(|op| op.earliest().0).collect();
+        InMemory(ops).check_within(key_memory, gap, model, &watermarks)
+    }
+}
+
+/// Room for 2,048 operations.
+const SMALL_KEY_MEMORY: u64 = 256 << 10;
+
+#[test]
+fn a_list_or_a_queue_that_is_too_long_to_hold_gets_the_violation_of_its_whole_history() {
+    let of_queues = [Flaw::Duplicate, Flaw::Lost, Flaw::Reordered, Flaw::FalseEmpty, Flaw::Corrupt];
+    let of_lists = [Flaw::Duplicate, Flaw::Lost, Flaw::Reordered, Flaw::Stale, Flaw::Corrupt];
+    for (model, flaws, read, write) in
+        [(Model::FifoQueue, of_queues, 55, 45), (Model::Append, of_lists, 99, 1)]
+    {
+        for (flaw, seed) in flaws.into_iter().flat_map(|flaw| (0..6).map(move |seed| (flaw, seed))) {
+            let plain = Recipe::new(model, 3000);
+            let (mix, unknown) = (Mix { read, write, ..plain.mix }, [0.0, 0.01][seed as usize % 2]);
+            let skew = [0, 0, MILLISECOND][seed as usize % 3];
+            let mut ops = Recipe { seed, mix, unknown, skew, failed: 0.02, ..plain }.generate();
+            flaw.plant(model, &mut ops);
+            let [whole, long] = [1 << 30, SMALL_KEY_MEMORY]
+                .map(|memory| InMemory::check_long(ops.clone(), model, memory, Moment::NEVER));
+            let found = |analysis: &Analysis| {
+                (analysis.tally.violations().first().map(|it| it.kind), analysis.writes.lost)
+            };
+            assert_eq!(found(&long), found(&whole), "{model}, {flaw:?}, seed {seed}");
+
+            let header = Header { model, hosts: None };
+            let parse = |object| jsonl::parse_object(&header, object).unwrap().1;
+            let witness = Vec::from_iter(long.tally.violations()[0].witness.iter().map(parse));
+            verifier::confirm_witness(KeyHistory { model, drained: true, ops: &ops }, &witness, TIME_LIMIT)
+                .unwrap();
+        }
+    }
+}
+
+/// Each witness needs an operation from the queue's first moments.
+#[test]
+fn a_long_queue_is_held_to_what_it_did_long_ago() {
+    let enqueue = |value: i64| (Call::Enqueue(value.into()), Some(Reply::Done));
+    let dequeue = |value: Option<i64>| (Call::Dequeue, Some(Reply::Saw(value.map(Value::Int))));
+    let kind = |first: &[(Call, Option<Reply>)], last: &[(Call, Option<Reply>)], gap| {
+        let middle = (0..3000).flat_map(|value| [enqueue(value), dequeue(Some(value))]);
+        let InMemory(ops) =
+            InMemory::in_turn(first.iter().cloned().chain(middle).chain(last.iter().cloned()));
+        let tally = InMemory::check_long(ops, Model::FifoQueue, SMALL_KEY_MEMORY, gap).tally;
+        assert!(gap < Moment::NEVER || tally.keys().unknown == 0, "{tally:?}");
+        tally.violations().first().map(|violation| violation.kind)
+    };
+    let vanishing = [enqueue(-1), (Call::Dequeue, None)];
+    for gap in [Moment::NEVER, Moment(1_000_000)] {
+        assert_eq!(kind(&[], &[dequeue(Some(0))], gap), Some(Anomaly::Duplicate));
+        assert_eq!(kind(&vanishing, &[dequeue(Some(-1))], gap), Some(Anomaly::Reordered));
+        assert!(kind(&vanishing, &[enqueue(-2), dequeue(None)], gap).is_some());
+        assert_eq!(kind(&vanishing, &[enqueue(-2), (Call::Dequeue, None), dequeue(None)], gap), None);
+        assert_eq!(kind(&[(Call::Enqueue((-1).into()), None)], &[dequeue(Some(-1))], gap), None);
     }
 }
 

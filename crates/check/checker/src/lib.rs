@@ -80,6 +80,33 @@ pub fn check_values(history: KeyHistory, limits: &Limits) -> CheckResult {
     }
 }
 
+/// Why [`find_order`] found none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoOrder {
+    Illegal,
+    /// A limit was reached, or the model has no order.
+    Undecided,
+}
+
+/// The order that [`check_values`] finds for a register, a list or a FIFO queue. This seeks no witness, which can take far longer.
+pub fn find_order(history: KeyHistory, limits: &Limits) -> Result<Vec<u32>, NoOrder> {
+    fn decide<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Result<Decision, Exhausted> {
+        let budget = Budget::new(limits).admit(history.ops.len(), R::BYTES_PER_OP)?;
+        R::new(history).decide(budget)
+    }
+    let decision = match history.model {
+        Model::Register => decide::<register::Register>(history, limits),
+        Model::Append => decide::<append::List>(history, limits),
+        Model::FifoQueue => decide::<fifo::Queue>(history, limits),
+        Model::AtLeastOnceQueue | Model::Group(_) => return Err(NoOrder::Undecided),
+    };
+    match decision {
+        Ok(Decision::Legal(order)) => Ok(order),
+        Ok(Decision::Illegal(_)) => Err(NoOrder::Illegal),
+        Err(_) => Err(NoOrder::Undecided),
+    }
+}
+
 /// Diagnoses a register's violation again, from its witness and the `later_ops` that overlapped or followed the
 /// witness's last operation. Unless `is_whole`, more operations may have followed.
 pub fn reconsider(witness: &[Op], later_ops: &[Op], is_whole: bool) -> (Anomaly, String) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use analysis::streaming::{Suspect, checkpoint};
 use anyhow::{Context, Result};
 use clock_sync::Follower;
-use history::{Moment, Time};
+use history::{Model, Moment, Time};
 use record::Summary;
 use recorder::{Batch, Place, Tail};
 use tokio::sync::{MappedMutexGuard, MutexGuard, mpsc};
@@ -26,6 +26,9 @@ use crate::{Checker, Confirmed, Settings};
 const CHECKPOINT_SHARE: u32 = 100;
 /// A successor reads this much of a night's record in about 2 s.
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
+/// While it catches up, the whole reading of FIFO queues takes this many operations at a time, so that each backlog is
+/// searched less often. Lists and registers are mostly cold, and gain nothing by that.
+const CATCH_UP_ROUND: usize = 1 << 17;
 
 pub(crate) struct Readings {
     /// `None` once the checker has concluded.
@@ -106,7 +109,7 @@ impl Checker {
             timeout(INTERVAL, async { self.read_up_to(time.stamp().await).await }).await.ok();
             info!("went on from a checkpoint, and will now read the record from its start");
         }
-        let mut streams = Vec::new();
+        let (mut streams, mut round) = (Vec::new(), Vec::new());
         while let Some(mut batch) = tail.next().await? {
             self.keep_own_share(&mut batch).await?;
             self.traffic
@@ -118,7 +121,15 @@ impl Checker {
             let mut readings = self.readings.lock().await;
             let Readings { whole, resumed, next_checkpoint } = &mut *readings;
             let whole = whole.as_mut().context("the checker concluded before the record ended")?;
-            pass_on(whole.advance(batch.ops, batch.watermark, &batch.ended)?, &suspects)?;
+            round.append(&mut batch.ops);
+            if self.settings.check_config.model == Model::FifoQueue
+                && resumed.as_ref().is_some_and(|resumed| resumed.frontier.watermark > batch.watermark)
+                && round.len() < CATCH_UP_ROUND
+                && batch.ended.is_empty()
+            {
+                continue;
+            }
+            pass_on(whole.advance(std::mem::take(&mut round), batch.watermark, &batch.ended)?, &suspects)?;
             // A gap may keep this reading from ever catching up.
             let is_needless = |resumed: &mut Reading| {
                 resumed.frontier.watermark <= batch.watermark || whole.frontier.gap < Moment::NEVER

@@ -11,7 +11,7 @@ use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
 use self::eviction::EvictedKeys;
 use crate::streaming::arrivals::{Due, Frontier};
-use crate::streaming::follow::{Halt, KeyOrder, Pending, Shared};
+use crate::streaming::follow::{Halt, KeyOrder, Pending, Shared, StuckAt};
 use crate::streaming::keys::{Key, Keys};
 use crate::streaming::later_ops::LaterOpsByKey;
 use crate::streaming::messages::Messages;
@@ -89,8 +89,8 @@ impl<W: Write> Shard<W> {
         frontier: Frontier,
         due: impl Iterator<Item = Due<'a>>,
     ) -> io::Result<Vec<Suspect>> {
-        let was_unfinished = self.shared.watermark < Moment::NEVER;
-        let waiting = self.move_to(frontier.watermark.min(frontier.gap));
+        let had_ended = self.shared.has_ended;
+        let waiting = self.move_to(frontier);
         let due = self.sort(due, frontier.gap)?;
         let by_key: Vec<&[Due]> = due.chunk_by(|one, next| one.key == next.key).collect();
         self.recall(by_key.iter().map(|due| due[0].key).chain(waiting.iter().copied()))?;
@@ -106,7 +106,7 @@ impl<W: Write> Shard<W> {
             self.follow(key, &[], &mut suspects)?;
         }
         let since = self.shared.watermark;
-        if was_unfinished && since == Moment::NEVER {
+        if self.shared.has_ended && !had_ended {
             let is_open = |key: &Key| key.order.as_ref().is_some_and(KeyOrder::is_open);
             self.visit_evicted(is_open, |shard, key| shard.follow(key, &[], &mut suspects))?;
         }
@@ -116,13 +116,15 @@ impl<W: Write> Shard<W> {
     }
 
     /// Advances the watermark. Returns the keys for which that may make more of the order final.
-    fn move_to(&mut self, watermark: Moment) -> Vec<u64> {
-        if watermark <= self.shared.watermark {
+    fn move_to(&mut self, Frontier { watermark, gap }: Frontier) -> Vec<u64> {
+        let (watermark, ends) = (watermark.min(gap), watermark >= gap && !self.shared.has_ended);
+        if watermark <= self.shared.watermark && !ends {
             return Vec::new();
         }
-        self.shared.watermark = watermark;
+        self.shared.watermark = watermark.max(self.shared.watermark);
+        self.shared.has_ended |= ends;
         let waiting = std::mem::take(&mut self.waiting);
-        if watermark == Moment::NEVER { self.shared.open.keys().collect() } else { waiting }
+        if ends { self.shared.open.keys().collect() } else { waiting }
     }
 
     /// Sorts by key, and then by start. Operations that began after `gap` are only counted.
@@ -163,12 +165,11 @@ impl<W: Write> Shard<W> {
                 Halt::Disk(error) => return Err(error),
             };
             key.order = None;
-            // The whole reading, which has every pending operation, gets here as soon as a recheck could.
-            if stuck_window.is_none() && self.shared.pending.lacks_old {
-                return Ok(());
-            }
-            if let Some(stuck_window) = &stuck_window {
+            if let Some(StuckAt::Window(stuck_window)) = &stuck_window {
                 self.later_ops.open(number, stuck_window, ops);
+            } else if self.shared.pending.lacks_old {
+                // The whole reading, which has every pending operation, gets here as soon as a recheck could.
+                return Ok(());
             }
             suspects.push(Suspect {
                 key: number,

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use history::{Call, Model, Moment, Op};
 
-use super::window::{Origin, Window};
+use super::window::{Origin, Window, is_silent_refusal};
 
 /// The length of the prefix of `order` that is final.
 pub(super) fn cut(model: Model, window: &Window, order: &[u32]) -> usize {
@@ -50,17 +50,23 @@ impl Step<'_> {
 /// A block is a write and what saw it, with any pending writes that led up to it. It is final if one of
 /// its operations precedes one of a later block that is itself over. The last is final too if it is over
 /// and all the others are, since then whatever comes must follow it.
+///
+/// A silent refusal fits nearly any block, so it says nothing of when the write before it took effect.
 fn register(steps: &[Step], settled: usize, horizon: Moment) -> usize {
     let blocks: Vec<&[Step]> = steps.chunk_by(|step, next| !next.changes() || !step.op.is_ok()).collect();
     let mut overwritten_by = vec![Moment::BEGINNING; blocks.len()];
     for later in (1..blocks.len()).rev() {
-        let starts = blocks[later].iter().filter(|step| step.is_over(horizon)).map(|step| step.op.earliest());
-        overwritten_by[later - 1] = starts.fold(overwritten_by[later], Moment::max);
+        let starts = blocks[later].iter().filter(|step| step.is_over(horizon) && !is_silent_refusal(step.op));
+        overwritten_by[later - 1] =
+            starts.map(|step| step.op.earliest()).fold(overwritten_by[later], Moment::max);
     }
 
     let mut length = 0;
     for (block, overwritten_by) in blocks.iter().zip(overwritten_by) {
-        let ends_before = |moment| block.iter().any(|step| step.op.latest() < moment);
+        let is_seen = block.iter().any(|step| step.op.is_ok() && !is_silent_refusal(step.op));
+        let ends_before = |moment| {
+            block.iter().any(|step| step.op.latest() < moment && !(is_seen && is_silent_refusal(step.op)))
+        };
         let is_from_the_past = block[0].origin == Origin::Past || !block[0].changes();
         let is_last = length + block.len() == steps.len();
         let is_final = is_from_the_past || ends_before(if is_last { horizon } else { overwritten_by });

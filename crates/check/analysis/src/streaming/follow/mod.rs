@@ -15,6 +15,6 @@ mod order;
 mod pending;
 mod window;
 
-pub(crate) use order::{Halt, KeyOrder, OwnPart, Shared, StuckWindow};
+pub(crate) use order::{Halt, KeyOrder, OwnPart, Shared, StuckAt, StuckWindow};
 pub(crate) use pending::Pending;
 pub(crate) use window::{effect_only, known_before, needs};

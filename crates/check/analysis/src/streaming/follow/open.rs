@@ -1,29 +1,47 @@
-//! One key's `ok` operations that have not been placed.
+//! One key's `ok` operations that have not been placed, and when they are next searched.
 //!
-//! A register's last for a round. But an append stays open until its list is next read, and an enqueue and all that
-//! follows it until its message is delivered, which on millions of cold keys is hours. So those are packed. Checking
-//! a long backlog again in every round would take quadratic time, so that waits until the backlog has grown.
+//! Most last for a round. But all that follows the start of a slow request stays open until that request ends, an append
+//! until its list is next read, and an enqueue and all that follows it until its message is delivered, which on millions of
+//! cold keys is hours. To search such a window at every arrival would take quadratic time. So a long one is searched only
+//! when it has doubled, or when a search can be expected to empty it, and each operation is searched two or three times.
 
-use history::{Model, Moment, Op, Reply};
+use history::{Call, Model, Moment, Op, Reply};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// Up to this many open operations are checked again whenever another arrives.
-const SHORT: usize = 64;
+use crate::streaming::nanos;
+
+/// Up to this many open operations are searched again in every round that tells more about them.
+const SHORT: u32 = 64;
+/// A window that is longer than this grows by only so many operations, or by a quarter, since its search needs memory.
+const MAX_DOUBLED: u32 = 1 << 17;
+/// After a search, a long window waits so long for each of its operations, which is several times what the search took.
+const REST_NS: i64 = 10_000;
 /// More than nearly any operation takes when it is packed.
 const PACKED_BYTES: usize = 48;
 /// What an entry of the map takes, with its share of the empty ones and the allocator's overhead.
-const BYTES_AN_ENTRY: usize = 96;
+const BYTES_AN_ENTRY: usize = 112;
+const NOT_DUE: i64 = i64::MAX;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum OpenOps {
+pub(crate) struct OpenOps {
+    held: Held,
+    count: u32,
+    /// How many the last search left.
+    searched: u32,
+    /// The latest end of any of them, in [`nanos`].
+    last_end: i64,
+    /// They are searched once the watermark has passed this, however few arrive.
+    due: i64,
+    /// Whether any has a reply that no search has checked.
+    is_behind: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Held {
     Loose(Vec<Op>),
-    Packed {
-        bytes: Vec<u8>,
-        count: u32,
-        /// How many there were when they were last checked.
-        checked: u32,
-    },
+    /// For those that may stay for long.
+    Packed(Vec<u8>),
 }
 
 /// The open operations of each key that has any.
@@ -58,77 +76,123 @@ impl OpenOpsByKey {
     }
 }
 
+impl Default for OpenOps {
+    fn default() -> OpenOps {
+        let held = Held::Packed(Vec::new());
+        OpenOps { held, count: 0, searched: 0, last_end: i64::MIN, due: NOT_DUE, is_behind: false }
+    }
+}
+
 impl OpenOps {
+    /// A long window that waits for the watermark is not counted. It is needed in every round, so moving it to disk would
+    /// free nothing, and the load's rate and timeout bound it.
     fn footprint(&self) -> usize {
-        let heap = match self {
-            OpenOps::Loose(ops) => size_of_val(&ops[..]),
-            OpenOps::Packed { bytes, .. } => bytes.len(),
+        let heap = match &self.held {
+            _ if self.is_waiting() && self.searched > SHORT => 0,
+            Held::Loose(ops) => size_of_val(&ops[..]),
+            Held::Packed(bytes) => bytes.capacity(),
         };
         heap + BYTES_AN_ENTRY
     }
 
-    /// Keeps `ops`, which have just been checked as far as `watermark`.
-    pub fn new(model: Model, ops: Vec<Op>, watermark: Moment) -> OpenOps {
-        let loose = OpenOps::Loose(ops);
-        if model.properties().overwrites || (loose.len() <= SHORT && loose.is_waiting(watermark)) {
-            return loose;
+    /// Keeps `ops`, which a search as far as `watermark` has just left. That search's window had this `horizon`.
+    pub fn new(model: Model, ops: Vec<Op>, horizon: Moment, watermark: Moment) -> OpenOps {
+        let count = ops.len() as u32;
+        let mut open = OpenOps { count, searched: count, ..OpenOps::default() };
+        open.note_ends(ops.iter());
+        open.is_behind = ops.iter().any(|op| op.latest() >= watermark && is_urgent(op, true));
+        open.schedule(ops.iter().filter(|op| op.latest() >= horizon));
+        if count > SHORT {
+            open.due =
+                open.due.max(nanos(watermark).saturating_add(i64::from(count) * REST_NS).min(NOT_DUE - 1));
         }
-        let ops = loose.into_ops();
-        let mut bytes = Vec::with_capacity(ops.len() * PACKED_BYTES);
-        ops.iter().for_each(|op| pack(op, &mut bytes));
-        // A copy, since a vector that is shrunk in place fragments the heap.
-        OpenOps::Packed { bytes: bytes[..].into(), count: ops.len() as u32, checked: ops.len() as u32 }
+        open.held = if model.properties().overwrites || open.is_waiting() {
+            Held::Loose(ops)
+        } else {
+            let mut bytes = Vec::with_capacity(ops.len() * PACKED_BYTES);
+            ops.iter().for_each(|op| pack(op, &mut bytes));
+            // A copy, since a vector that is shrunk in place fragments the heap.
+            Held::Packed(bytes[..].into())
+        };
+        open
     }
 
+    #[cfg(test)]
     pub fn len(&self) -> usize {
-        match self {
-            OpenOps::Loose(ops) => ops.len(),
-            OpenOps::Packed { count, .. } => *count as usize,
-        }
+        self.count as usize
     }
 
-    /// Whether the operations should be checked again at a later watermark, even if no other arrives.
-    pub fn is_waiting(&self, watermark: Moment) -> bool {
-        matches!(self, OpenOps::Loose(ops) if ops.iter().any(|op| op.latest() >= watermark))
+    /// Whether the operations should be looked at again at a later watermark, even if no other arrives.
+    pub fn is_waiting(&self) -> bool {
+        self.due != NOT_DUE
     }
 
     /// Whether some of the operations may not have been checked up to the present watermark.
     pub fn is_behind(&self) -> bool {
-        matches!(self, OpenOps::Packed { .. }) && self.len() > SHORT
+        self.is_behind
     }
 
-    /// Adds `arrivals` unchecked, if they are few beside the backlog, and tells whether it did.
-    pub fn defer<'a>(&mut self, arrivals: impl Iterator<Item = &'a Op> + Clone) -> bool {
-        // A queue that is found empty has either no backlog left or a violation, and may never be used again.
-        let is_long = self.is_behind() && arrivals.clone().all(|op| op.reply() != Some(&Reply::Saw(None)));
-        let OpenOps::Packed { bytes, count, checked } = self else { return false };
-        let total = count.saturating_add(arrivals.clone().count() as u32);
-        let is_deferred = is_long && total - *checked < *checked / 4;
-        if is_deferred {
-            let mut more = Vec::new();
-            arrivals.for_each(|op| pack(op, &mut more));
-            if bytes.capacity() - bytes.len() < more.len() {
-                bytes.reserve_exact(more.len() + bytes.len() / 8);
-            }
-            bytes.append(&mut more);
-            *count = total;
+    /// Adds `arrivals` with no search, unless one is due at `watermark`, and tells whether it did.
+    pub fn defer<'a>(&mut self, arrivals: impl Iterator<Item = &'a Op> + Clone, watermark: Moment) -> bool {
+        let is_short = self.searched <= SHORT;
+        self.is_behind |= arrivals.clone().any(|op| is_urgent(op, true));
+        self.note_ends(arrivals.clone());
+        self.schedule(arrivals.clone());
+        let count = self.count.saturating_add(arrivals.clone().count() as u32);
+        let has_grown = count - self.searched >= self.searched.min(MAX_DOUBLED.max(self.searched / 4));
+        if self.due < nanos(watermark) || self.is_waiting() && is_short || self.is_behind && has_grown {
+            return false;
         }
-        is_deferred
+        self.count = count;
+        match &mut self.held {
+            Held::Loose(ops) => ops.extend(arrivals.cloned()),
+            Held::Packed(bytes) => {
+                let mut more = Vec::with_capacity(arrivals.clone().count() * PACKED_BYTES);
+                arrivals.for_each(|op| pack(op, &mut more));
+                if bytes.capacity() - bytes.len() < more.len() {
+                    bytes.reserve_exact(more.len() + bytes.len() / 8);
+                }
+                bytes.append(&mut more);
+            }
+        }
+        true
+    }
+
+    fn note_ends<'a>(&mut self, ops: impl Iterator<Item = &'a Op>) {
+        self.last_end = ops.map(|op| nanos(op.latest())).fold(self.last_end, i64::max);
+    }
+
+    /// If any of the `news` is urgent, a search is due once all that is open now has ended.
+    fn schedule<'a>(&mut self, mut news: impl Iterator<Item = &'a Op>) {
+        if !self.is_waiting() && news.any(|op| is_urgent(op, self.searched <= SHORT)) {
+            self.due = self.last_end.min(NOT_DUE - 1);
+        }
     }
 
     pub fn into_ops(self) -> Vec<Op> {
-        match self {
-            OpenOps::Loose(ops) => ops,
-            OpenOps::Packed { bytes, count, .. } => {
+        match self.held {
+            Held::Loose(ops) => ops,
+            Held::Packed(bytes) => {
                 let mut rest = &bytes[..];
                 let unpack = |_| {
                     let op;
                     (op, rest) = postcard::take_from_bytes(rest).expect("it was packed from an operation");
                     op
                 };
-                (0..count).map(unpack).collect()
+                (0..self.count).map(unpack).collect()
             }
         }
+    }
+}
+
+/// Whether `op` is worth a search by itself. An append or an enqueue can neither be illegal nor make anything final. A
+/// delivery makes little of a long backlog final. But a queue that is found empty has either no backlog left or a
+/// violation, and may never be used again.
+fn is_urgent(op: &Op, in_a_short_window: bool) -> bool {
+    match op.call {
+        Call::Append(_) | Call::Enqueue(_) => false,
+        Call::Dequeue => in_a_short_window || op.reply() == Some(&Reply::Saw(None)),
+        _ => true,
     }
 }
 
@@ -138,7 +202,7 @@ fn pack(op: &Op, bytes: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use history::{Call, OpId, Outcome, Skew, Time};
+    use history::{OpId, Outcome, Skew, Time};
 
     use super::*;
 
@@ -150,8 +214,9 @@ mod tests {
     #[test]
     fn a_long_queue_is_checked_as_soon_as_it_is_found_empty() {
         let enqueues = (0..1000).map(|value| op(Call::Enqueue(value.into()), Reply::Done)).collect();
-        let mut open = OpenOps::new(Model::FifoQueue, enqueues, Time(2).exact());
-        assert!(open.defer([op(Call::Dequeue, Reply::Saw(Some(0.into())))].iter()));
-        assert!(!open.defer([op(Call::Dequeue, Reply::Saw(None))].iter()));
+        let now = Time(2).exact();
+        let mut open = OpenOps::new(Model::FifoQueue, enqueues, now, now);
+        assert!(open.defer([op(Call::Dequeue, Reply::Saw(Some(0.into())))].iter(), now));
+        assert!(!open.defer([op(Call::Dequeue, Reply::Saw(None))].iter(), now));
     }
 }

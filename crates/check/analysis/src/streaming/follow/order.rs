@@ -3,8 +3,8 @@
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
 
-use checker::CheckResult;
-use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Value};
+use checker::{CheckResult, NoOrder};
+use history::{Call, Model, Moment, Op, OpId, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use verdict::Writes;
@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub model: Model,
     pub limits: checker::Limits,
     pub watermark: Moment,
+    /// Whether the watermark has reached the record's end or a gap, so that no search may be put off.
+    pub has_ended: bool,
     /// The `ok` operations that have not been placed, for each key that has any.
     pub open: OpenOpsByKey,
     pub pending: Pending,
@@ -49,6 +51,8 @@ pub(crate) struct Shared {
     excused: FxHashMap<u64, u64>,
     /// The piece of order that was made last, for the evidence.
     pub placed: Vec<OpId>,
+    /// The sum of the lengths of the windows that have been searched.
+    pub searched: u64,
 }
 
 /// The deletes of one key that are outside its window.
@@ -71,7 +75,7 @@ pub(crate) struct OwnPart {
 /// Why a key's order was not extended.
 pub(crate) enum Halt {
     /// No order was found. The cause may be a bug in the store, an earlier cut, or a time or memory limit.
-    Stuck(Option<StuckWindow>),
+    Stuck(Option<StuckAt>),
     Disk(io::Error),
 }
 
@@ -79,6 +83,13 @@ impl From<io::Error> for Halt {
     fn from(error: io::Error) -> Halt {
         Halt::Disk(error)
     }
+}
+
+/// Where a witness is to be sought.
+pub(crate) enum StuckAt {
+    Window(StuckWindow),
+    /// In a list or a queue, among the operations that began from this moment on.
+    Since(Moment),
 }
 
 /// The window in which a register got stuck. It usually holds most of a witness.
@@ -101,11 +112,13 @@ impl Shared {
             model,
             limits,
             watermark: Moment::BEGINNING,
+            has_ended: false,
             open: OpenOpsByKey::default(),
             pending: Pending::new(scratch),
             deletes: FxHashMap::default(),
             excused: FxHashMap::default(),
             placed: Vec::new(),
+            searched: 0,
         }
     }
 
@@ -183,26 +196,30 @@ impl KeyOrder {
             }
         }
         let mut ops = ops.filter(|op| op.is_ok());
-        let carried = match carried {
-            Some(mut backlog) => {
-                if watermark < Moment::NEVER && backlog.defer(ops.clone()) {
-                    shared.open.insert(key, backlog);
-                    return Ok(());
-                }
-                backlog.into_ops()
-            }
-            None => Vec::new(),
-        };
-        if shared.model.properties().overwrites && carried.is_empty() {
+        let overwrites = shared.model.properties().overwrites;
+        if overwrites && carried.is_none() {
             ops = self.place_without_search(key, ops, watermark, shared);
         }
-        let mut open: Vec<&Op> = carried.iter().collect();
-        ops.for_each(|op| open.push(op));
-        let left =
-            if open.is_empty() { Vec::new() } else { self.place_by_window(key, &open, watermark, shared)? };
-        self.is_open = !left.is_empty();
+        self.is_open = carried.is_some() || ops.clone().next().is_some();
+        if !self.is_open {
+            return Ok(());
+        }
+        let mut carried = carried.unwrap_or_default();
+        if !(shared.has_ended && watermark == shared.watermark) && carried.defer(ops.clone(), watermark) {
+            shared.open.insert(key, carried);
+            return Ok(());
+        }
+        let mut open = carried.into_ops();
+        open.extend(ops.cloned());
+        let horizon = match self.place_by_window(key, &mut open, watermark, shared) {
+            Err(Stuck(None)) if !overwrites => {
+                return Err(Stuck(open.iter().map(Op::earliest).min().map(StuckAt::Since)));
+            }
+            result => result?,
+        };
+        self.is_open = !open.is_empty();
         if self.is_open {
-            shared.open.insert(key, OpenOps::new(shared.model, left, watermark));
+            shared.open.insert(key, OpenOps::new(shared.model, open, horizon, watermark));
         }
         Ok(())
     }
@@ -215,12 +232,12 @@ impl KeyOrder {
 
     /// Whether a later watermark may settle more, even if no operation comes with it.
     pub fn is_waiting(&self, key: u64, shared: &Shared) -> bool {
-        self.is_open && shared.open.get(key).is_some_and(|open| open.is_waiting(shared.watermark))
+        self.is_open && shared.open.get(key).is_some_and(OpenOps::is_waiting)
     }
 
     /// Whether operations from before the watermark may be unchecked.
     pub fn is_behind(&self, key: u64, shared: &Shared) -> bool {
-        self.is_open && shared.open.get(key).is_some_and(OpenOps::is_behind)
+        self.is_open && !shared.has_ended && shared.open.get(key).is_some_and(OpenOps::is_behind)
     }
 
     pub fn writes(&self, key: u64, shared: &Shared) -> Writes {
@@ -266,23 +283,23 @@ impl KeyOrder {
         }
     }
 
-    /// Returns the operations that are still not placed.
+    /// Removes from `open` the operations that it places. Returns the window's horizon.
     fn place_by_window(
         &mut self,
         key: u64,
-        open: &[&Op],
+        open: &mut Vec<Op>,
         watermark: Moment,
         shared: &mut Shared,
-    ) -> Result<Vec<Op>, Halt> {
+    ) -> Result<Moment, Halt> {
         let (window, order) = self.find_order(key, open, watermark, shared)?;
-        let mut open: Vec<Option<&Op>> = open.iter().copied().map(Some).collect();
+        let mut is_placed = vec![false; open.len()];
         let mut replay = self.replay.clone();
         // What is replayed is the operation itself, taken from where it waited, and not the window's copy.
         for &index in &order[..cut(shared.model, &window, &order)] {
             let taken;
             let op = match window.origins[index as usize] {
                 Origin::Past => continue,
-                Origin::Open(at) => open[at].take(),
+                Origin::Open(at) => (!std::mem::replace(&mut is_placed[at], true)).then(|| &open[at]),
                 Origin::Pending => {
                     taken = shared.pending.take(key, &window.ops[index as usize])?;
                     taken.as_ref()
@@ -295,54 +312,51 @@ impl KeyOrder {
         }
         // A copy, since a queue's state would keep the room of its longest backlog after it has been retired.
         self.replay = replay.clone();
-        let mut left = Vec::with_capacity(open.iter().flatten().count());
-        left.extend(open.into_iter().flatten().cloned());
-        Ok(left)
+        let mut left = Vec::with_capacity(is_placed.iter().filter(|&&is_placed| !is_placed).count());
+        left.extend(open.drain(..).zip(is_placed).filter_map(|(op, is_placed)| (!is_placed).then_some(op)));
+        *open = left;
+        Ok(window.horizon)
     }
 
     fn find_order(
         &self,
         key: u64,
-        open: &[&Op],
+        open: &[Op],
         watermark: Moment,
-        shared: &Shared,
+        shared: &mut Shared,
     ) -> Result<(Window, Vec<u32>), Halt> {
-        let Shared { model, limits, pending, .. } = shared;
-        let check = |window: &mut Window| {
-            window.start_from(*model, self.replay.contents(&window.ops));
-            let history = KeyHistory { model: *model, drained: false, ops: &window.ops };
-            panic::catch_unwind(AssertUnwindSafe(|| checker::check_values(history, limits)))
-                .map_err(|_| Stuck(None))
+        let (model, limits, pending) = (shared.model, shared.limits, &mut shared.pending);
+        let mut search = |window: &mut Window| {
+            window.start_from(model, self.replay.contents(&window.ops));
+            shared.searched += window.ops.len() as u64;
+            unless_it_panics(|| checker::find_order(window.history(model), &limits))
         };
         let mut window = Window::new(key, open, pending, watermark);
-        let mut check_result = check(&mut window)?;
-        if matches!(check_result, CheckResult::Illegal { .. })
-            && pending.has_old_writes()
-            && window.add_old_writes(key, pending)?
-        {
-            check_result = check(&mut window)?;
+        let mut found = search(&mut window)?;
+        if found.is_err() && pending.has_old_writes() && window.add_old_writes(key, pending)? {
+            found = search(&mut window)?;
         }
         for takes_reserved in [false, true].into_iter().take(1 + usize::from(!pending.reserved.is_empty())) {
-            if matches!(check_result, CheckResult::Illegal { .. })
-                && window.widen(key, pending, takes_reserved)?
-            {
-                check_result = check(&mut window)?;
+            if found.is_err() && window.widen(key, pending, takes_reserved)? {
+                found = search(&mut window)?;
             }
         }
         while pending.spares_deletes
-            && let CheckResult::Legal { order } = &check_result
+            && let Ok(order) = &found
             && let Some(mut narrower) = window.with_fewer_deletes(order)
-            && let legal @ CheckResult::Legal { .. } = check(&mut narrower)?
+            && let legal @ Ok(_) = search(&mut narrower)?
         {
-            (window, check_result) = (narrower, legal);
+            (window, found) = (narrower, legal);
         }
-        match check_result {
-            CheckResult::Legal { order } => Ok((window, order)),
-            CheckResult::Illegal { witness, .. } if model.properties().overwrites => {
-                Err(Stuck(Some(self.stuck_window(key, window.into_real(), &witness, watermark, shared))))
-            }
-            CheckResult::Illegal { .. } | CheckResult::Undecided { .. } => Err(Stuck(None)),
+        if found == Err(NoOrder::Illegal)
+            && model.properties().overwrites
+            && let CheckResult::Illegal { witness, .. } =
+                unless_it_panics(|| checker::check_values(window.history(model), &limits))?
+        {
+            let stuck_window = self.stuck_window(key, window.into_real(), &witness, watermark, shared);
+            return Err(Stuck(Some(StuckAt::Window(stuck_window))));
         }
+        Ok((window, found.map_err(|_| Stuck(None))?))
     }
 
     fn stuck_window(
@@ -387,4 +401,8 @@ impl KeyOrder {
         }
         shared.placed.push(op.id);
     }
+}
+
+fn unless_it_panics<T>(search: impl FnOnce() -> T) -> Result<T, Halt> {
+    panic::catch_unwind(AssertUnwindSafe(search)).map_err(|_| Stuck(None))
 }

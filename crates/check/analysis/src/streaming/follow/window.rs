@@ -2,10 +2,10 @@
 
 use std::io;
 
-use history::{Call, Found, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time, Value};
+use history::{Call, Found, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time, Value};
 use rustc_hash::FxHashSet;
 
-use super::Pending;
+use super::pending::{Kind, Pending};
 
 /// A small history that is legal if the key's real one is.
 pub(super) struct Window {
@@ -54,12 +54,17 @@ pub(crate) fn needs(op: &Op) -> &[Value] {
     }
 }
 
+/// Whether `op` is a swap that was refused, and did not say what it found.
+pub(super) fn is_silent_refusal(op: &Op) -> bool {
+    op.reply() == Some(&Reply::Refused(Found::Untold))
+}
+
 impl Window {
     /// The window of the `open` operations and the recent pending writes that they saw.
-    pub fn new(key: u64, open: &[&Op], pending: &Pending, watermark: Moment) -> Window {
+    pub fn new(key: u64, open: &[Op], pending: &Pending, watermark: Moment) -> Window {
         let (ops, origins) = (Vec::with_capacity(open.len() + 1), Vec::with_capacity(open.len() + 1));
         let mut window = Window { ops, origins, horizon: watermark, added_pending: FxHashSet::default() };
-        for (index, &op) in open.iter().enumerate() {
+        for (index, op) in open.iter().enumerate() {
             if op.latest() < watermark {
                 window.push(op.clone(), Origin::Open(index));
             } else {
@@ -96,14 +101,25 @@ impl Window {
 
     /// Adds as many pending operations as could have taken effect unobserved: to empty a register, to take from a
     /// queue, or to make a swap fail. Returns whether there were any.
-    pub fn widen(&mut self, key: u64, pending: &Pending, takes_reserved: bool) -> io::Result<bool> {
+    pub fn widen(&mut self, key: u64, pending: &mut Pending, takes_reserved: bool) -> io::Result<bool> {
         let before = self.ops.len();
-        let refusals =
-            self.ops.iter().filter(|op| op.reply() == Some(&Reply::Refused(Found::Untold))).count();
-        self.add_pending(pending.removals(key, before)?);
+        let refusals = self.ops.iter().filter(|op| is_silent_refusal(op)).count();
         if refusals > 0 {
-            self.add_pending(pending.writes(key, takes_reserved, refusals + before)?);
+            self.add_pending(pending.writes(key, takes_reserved, Kind::Plain, refusals)?);
+            let mut written: FxHashSet<Value> =
+                self.ops.iter().filter_map(checker::written).cloned().collect();
+            for swap in pending.writes(key, takes_reserved, Kind::Swap, before)?.into_iter().rev() {
+                if needs(&swap).iter().all(|value| written.contains(value)) {
+                    written.extend(checker::written(&swap).cloned());
+                    self.add_pending([swap]);
+                }
+            }
         }
+        let may_need_removal = |op: &&Op| {
+            matches!(op.call, Call::Enqueue(_) | Call::Cas { expect: None, .. })
+                || matches!(op.reply(), Some(Reply::Saw(None) | Reply::Refused(Found::Null | Found::Untold)))
+        };
+        self.add_pending(pending.removals(key, self.ops.iter().filter(may_need_removal).count())?);
         Ok(self.ops.len() > before)
     }
 
@@ -140,6 +156,10 @@ impl Window {
                 Origin::Past,
             );
         }
+    }
+
+    pub fn history(&self, model: Model) -> KeyHistory<'_> {
+        KeyHistory { model, drained: false, ops: &self.ops }
     }
 
     /// The operations that really happened.

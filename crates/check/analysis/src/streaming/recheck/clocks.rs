@@ -6,10 +6,11 @@ use std::io;
 
 use anyhow::Result;
 use history::{Anomaly, Moment, Op, OpId, Value};
-use record::{Margin, SuspectClocks};
+use record::{Margin, SuspectClocks, Timed};
 use rustc_hash::{FxHashMap, FxHashSet};
 use verdict::Violation;
 
+use super::further::{self, Subject, Subjects};
 use super::{Ending, Lookup, Recheck, UnresolvedKey, gather, number, violation_before};
 use crate::KeyVerdict;
 
@@ -79,9 +80,14 @@ impl Recheck {
     ) -> Result<()> {
         let is_group = self.check_config.model.group().is_some();
         let (mut is_drained, mut untimed) = (FxHashMap::default(), FxHashMap::default());
-        for (UnresolvedKey { key, fits, has_final_read, .. }, key_verdict) in decided.iter_mut() {
+        let mut long = Subjects::default();
+        for (unresolved_key, key_verdict) in decided.iter_mut() {
             if !matches!(key_verdict, KeyVerdict::Violated { .. }) {
                 continue;
+            }
+            let UnresolvedKey { key, operations, fits, has_final_read, .. } = &*unresolved_key;
+            if self.is_long(*operations) {
+                long.insert(*key, Subject::of(unresolved_key, self.check_config.model, ending));
             }
             let violation = std::mem::replace(key_verdict, withdrawal(clocks));
             if *fits && !ending.drained_at.contains_key(key) {
@@ -113,12 +119,29 @@ impl Recheck {
                 io::Result::Ok(())
             })?;
         }
+        long.retain(|key, _| !upheld.contains_key(key));
+        upheld.extend(self.uphold_long(&long, ending, &Widened { record, clocks })?);
         for (unresolved_key, key_verdict) in decided {
             if let Some(violation) = upheld.remove(&unresolved_key.key) {
                 *key_verdict = violation;
             }
         }
         Ok(())
+    }
+
+    /// The violations that `keys` show under causal bounds, without being held whole.
+    fn uphold_long(
+        &self,
+        keys: &Subjects,
+        ending: &Ending,
+        widened: &Widened<impl Lookup>,
+    ) -> Result<Vec<(u64, KeyVerdict)>> {
+        if self.check_config.model.properties().overwrites && ending.watermark == Moment::NEVER {
+            return further::first_violations(&self.check_config, keys, widened);
+        }
+        let (keys, shown) = (keys.keys().copied(), |timed: &Timed| widened.widen(timed).op);
+        let found = self.check_projections(keys, ending.watermark, ending.drained, widened.record, shown)?;
+        Ok(found.into_iter().map(|(key, (key_verdict, _))| (key, key_verdict)).collect())
     }
 
     fn untimed(&self, key_verdict: KeyVerdict) -> Option<Untimed> {
@@ -147,6 +170,32 @@ impl Untimed {
             witness.iter_mut().for_each(|op| *op = clocks.widen(op.clone(), self.margins[&op.id]));
         }
         self.unwritten.is_none_or(|values| !values.is_empty()).then_some(self.key_verdict)
+    }
+}
+
+/// A record with the times that hold whatever the clocks did.
+struct Widened<'a, R> {
+    record: &'a R,
+    clocks: &'a SuspectClocks,
+}
+
+impl<R> Widened<'_, R> {
+    fn widen(&self, timed: &Timed) -> Timed {
+        Timed { op: self.clocks.widen(timed.op.clone(), timed.margin), ..*timed }
+    }
+}
+
+impl<R: Lookup> Lookup for Widened<'_, R> {
+    fn fetch(&self, id: OpId, until: Moment) -> Result<Option<Timed>> {
+        Ok(self.record.fetch(id, until)?.map(|timed| self.widen(&timed)))
+    }
+
+    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        self.record.scan(until, &mut |timed| sink(&self.widen(timed)))
+    }
+
+    fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
+        self.record.scan_by_time(&mut |timed, watermark| sink(&self.widen(timed), watermark))
     }
 }
 

@@ -17,6 +17,11 @@ pub trait Lookup {
     /// Passes to `sink` at least every operation that began before `until`.
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()>;
 
+    /// As [`scan`](Self::scan), with the drivers' operations in about the order of their starts.
+    fn scan_in_step(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        self.scan(until, sink)
+    }
+
     /// Passes every operation to `sink` with a watermark: neither it nor any later one began before that.
     fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
         self.scan(Moment::NEVER, &mut |timed| sink(timed, Moment::BEGINNING))
@@ -30,6 +35,11 @@ impl Lookup for Record {
 
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
         self.each(sink)?.gaps.iter().try_for_each(|gap| require_after(gap, until))
+    }
+
+    fn scan_in_step(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        let reading = self.each_by_time(|_, batch| batch.iter().try_for_each(&mut *sink))?;
+        reading.gaps.iter().try_for_each(|gap| require_after(gap, until))
     }
 
     fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {

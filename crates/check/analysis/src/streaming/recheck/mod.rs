@@ -3,7 +3,8 @@
 //! The incremental check drops operations, and a witness must hold against the key's whole history. So a suspect is
 //! rechecked apart from its shard, which continues meanwhile. The first attempt is an `excerpt`: a few operations
 //! fetched by id, which costs the same in the sixth hour as in the first minute. If that proves nothing, the record
-//! is read again for the key's whole history, and the key is checked as in a file.
+//! is read again for the key's whole history, and the key is checked as in a file. Of a long list or FIFO queue only a
+//! `projection` is read.
 
 mod clocks;
 mod early_drains;
@@ -12,6 +13,7 @@ mod further;
 mod lookup;
 mod losses;
 mod parts;
+mod projection;
 mod second_pass;
 
 use std::collections::BTreeMap;
@@ -29,8 +31,9 @@ use serde::de::DeserializeOwned;
 use verdict::{Analysis, CheckConfig, UnknownKey, Violation, Writes};
 
 use self::further::{Subject, Subjects};
+use self::projection::{Projection, StuckTimes, project};
 use crate::KeyVerdict;
-use crate::streaming::follow::{StuckWindow, known_before};
+use crate::streaming::follow::{StuckAt, known_before};
 use crate::streaming::later_ops::LaterOps;
 use crate::streaming::overwrites::Overwrites;
 
@@ -41,8 +44,10 @@ pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing
 
 /// Beyond this many suspects at once, reading the record again is quicker than an excerpt for each.
 const EXCERPTS_AT_ONCE: usize = 16;
-/// A key with more operations than this gets its excerpt regardless.
+/// A key with more operations than this gets its excerpt or its projection regardless.
 const BUSY_KEY: u32 = 100_000;
+/// The check of a whole key takes about so many times the memory of its operations.
+const CHECK_OVERHEAD: u32 = 4;
 /// A record with at most this many operations is read again for every suspect, and so is any record of lists or
 /// queues. The whole history tells a stale read from a lost write more reliably.
 const SHORT_RECORD: u64 = 5_000_000;
@@ -55,7 +60,7 @@ pub struct Suspect {
     pub operations: u32,
     /// The watermark at which the key got stuck.
     pub since: Moment,
-    pub(crate) stuck_window: Option<StuckWindow>,
+    pub(crate) stuck_window: Option<StuckAt>,
     /// The violation, if the key's shard already has a confirmed witness.
     pub violation: Option<KeyVerdict>,
 }
@@ -78,6 +83,10 @@ pub struct Recheck {
     check_config: CheckConfig,
     /// Suspects whose history has not been read, and the watermark that each got stuck at.
     unread: FxHashMap<u64, Moment>,
+    /// Those of the unread suspects that are only projected.
+    unread_long: FxHashSet<u64>,
+    /// Of the lists and queues.
+    stuck_times: StuckTimes,
     violated: BTreeMap<u64, KeyVerdict>,
     /// The suspects that can be held whole, and have not been checked under causal bounds.
     not_widened: FxHashSet<u64>,
@@ -97,8 +106,8 @@ pub struct Ending {
 
 impl Recheck {
     pub fn new(check_config: CheckConfig) -> Recheck {
-        let (unread, violated, not_widened) = Default::default();
-        Recheck { check_config, unread, violated, not_widened }
+        let (unread, unread_long, stuck_times, violated, not_widened) = Default::default();
+        Recheck { check_config, unread, unread_long, stuck_times, violated, not_widened }
     }
 
     /// Confirms the violations that an excerpt can prove, and keeps the other suspects for a reading of the record.
@@ -106,6 +115,14 @@ impl Recheck {
         for (index, Suspect { key, operations, since, stuck_window, violation }) in
             suspects.into_iter().enumerate()
         {
+            let stuck_window = match stuck_window {
+                Some(StuckAt::Window(stuck_window)) => Some(stuck_window),
+                Some(StuckAt::Since(first)) => {
+                    self.stuck_times.insert(key, first..since);
+                    None
+                }
+                None => None,
+            };
             let is_doubtful = stuck_window.as_ref().is_some_and(|window| window.may_lack_pending);
             if self.check_config.fits(operations) || self.check_config.model.properties().redelivers {
                 self.not_widened.insert(key);
@@ -118,6 +135,9 @@ impl Recheck {
                     excerpt::find_violation(key, stuck_window, &self.check_config.limits(), record)?
             {
                 self.add_violation(key, key_verdict);
+            } else if self.is_long(operations) && self.stuck_times.contains_key(&key) {
+                self.unread.insert(key, since);
+                self.unread_long.insert(key);
             } else if self.check_config.fits(operations) && !is_doubtful {
                 self.unread.insert(key, since);
             }
@@ -132,9 +152,14 @@ impl Recheck {
     /// Reads the record as far as the suspects got stuck. A suspect that still has no witness waits for the end of
     /// the run.
     pub fn read_so_far(&mut self, record: &impl Lookup) -> Result<()> {
-        let unread = std::mem::take(&mut self.unread);
+        let (mut unread, long) = (std::mem::take(&mut self.unread), std::mem::take(&mut self.unread_long));
         let Some(&until) = unread.values().max() else { return Ok(()) };
-        let buckets = gather(true, until, record, |timed| {
+        unread.retain(|key, _| !long.contains(key));
+        let as_recorded = |timed: &Timed| timed.op.clone();
+        for (key, (key_verdict, _)) in self.check_projections(long, until, false, record, as_recorded)? {
+            self.add_violation(key, key_verdict);
+        }
+        let buckets = gather(!unread.is_empty(), until, record, |timed| {
             unread.contains_key(&timed.key).then(|| (timed.key_name(), timed.op.clone()))
         })?;
         for bucket in buckets.into_buckets() {
@@ -180,10 +205,13 @@ impl Recheck {
     ) -> Result<()> {
         let (check_config, model) = (self.check_config, self.check_config.model.properties());
         let trusts_later_ops = model.overwrites && ending.operations > SHORT_RECORD;
+        let long = keys.iter().filter(|it| self.is_long(it.operations)).map(|it| it.key);
+        let projected =
+            self.check_projections(long, ending.watermark, ending.drained, record, |timed| timed.op.clone())?;
         let is_wanted = |UnresolvedKey { key, fits, is_violated, .. }: &&UnresolvedKey| {
             let is_settled =
                 *is_violated || trusts_later_ops && self.violated.get(key).is_some_and(is_minimal);
-            !is_settled && (model.redelivers || *fits)
+            !is_settled && !projected.contains_key(key) && (model.redelivers || *fits)
         };
         let wanted: FxHashMap<u64, &UnresolvedKey> =
             keys.iter().filter(is_wanted).map(|key| (key.key, key)).collect();
@@ -194,6 +222,7 @@ impl Recheck {
             Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
         })?;
         let mut checked = self.check_whole(histories, ending, analysis, evidence)?;
+        checked.extend(projected);
 
         if model.overwrites && ending.watermark == Moment::NEVER {
             let is_undecided = |key: &u64| {
@@ -277,6 +306,27 @@ impl Recheck {
             analysis.writes.lost = 0;
         }
         Ok(evidence.flush()?)
+    }
+
+    /// Whether a key is better not checked whole.
+    fn is_long(&self, operations: u32) -> bool {
+        operations > BUSY_KEY || !self.check_config.fits(operations * CHECK_OVERHEAD)
+    }
+
+    /// The violations that the projections of the lists or queues among `keys` show, each with its number of lost writes.
+    fn check_projections(
+        &self,
+        keys: impl IntoIterator<Item = u64>,
+        until: Moment,
+        drained: bool,
+        record: &impl Lookup,
+        shown: impl Fn(&Timed) -> Op,
+    ) -> Result<FxHashMap<u64, (KeyVerdict, u64)>> {
+        let keys =
+            keys.into_iter().filter_map(|key| Some((key, self.stuck_times.get(&key)?.clone()))).collect();
+        let verdicts = project(self.check_config.model, &keys, until, record, shown)?
+            .map(|(key, Projection { ops, lost })| (key, (self.decide(until, drained, &ops), lost)));
+        Ok(verdicts.filter(|(_, (key_verdict, _))| key_verdict.kind().is_some()).collect())
     }
 
     fn add_violation(&mut self, key: u64, mut key_verdict: KeyVerdict) {

@@ -14,7 +14,7 @@ use verdict::{KeyCounts, Violation};
 use super::*;
 use crate::KeyVerdict;
 use crate::streaming::arrivals::{Arrivals, Batch};
-use crate::streaming::recheck::{Ending, Lookup, Recheck};
+use crate::streaming::recheck::{Ending, Lookup, Recheck, violation_before};
 
 const KEY: u64 = 7;
 const ROUND: i64 = 25 * MILLISECOND;
@@ -54,6 +54,8 @@ struct Followed {
     scans: u32,
     /// The most operations that were held at once, pending ones apart.
     max_held: usize,
+    /// The sum of the lengths of the windows.
+    searched: u64,
 }
 
 fn config(model: Model) -> CheckConfig {
@@ -105,6 +107,7 @@ fn follow_within(scratch: &Scratch, model: Model, ops: &[Op], gap: Moment) -> Fo
     advance(&[], Moment::NEVER);
     assert_eq!(taken, ops.len());
 
+    let searched = shard.shared.searched;
     let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
     let ending = Ending {
         watermark: gap,
@@ -130,6 +133,7 @@ fn follow_within(scratch: &Scratch, model: Model, ops: &[Op], gap: Moment) -> Fo
         excused: analysis.writes.excused,
         scans: bucket.scans.get(),
         max_held,
+        searched,
     }
 }
 
@@ -258,6 +262,80 @@ fn following_and_checking_whole_agree_behind_a_long_backlog() {
     assert!(verdicts.iter().all(|&count| count > 20), "both verdicts must be common: {verdicts:?}");
 }
 
+/// Has one answer in `one_in` arrive later by `delay`, which keeps a legal history legal.
+fn delay_answers(ops: &mut [Op], one_in: usize, delay: i64) {
+    for op in ops.iter_mut().step_by(one_in) {
+        if let Outcome::Ok { end, .. } = &mut op.outcome {
+            end.0 += delay;
+        }
+    }
+}
+
+/// Every other history has a gap in its second half.
+#[test]
+fn following_and_checking_whole_agree_behind_slow_requests() {
+    let mut verdicts = [0, 0];
+    for model in [Model::Register, Model::Append, Model::FifoQueue] {
+        for seed in 0..120 {
+            let recipe = Recipe { found: 1.0, ..troubled(model, 1000, seed) };
+            let write = if model == Model::Append { 5 } else { 40 };
+            let mut ops = Recipe { mix: Mix { write, ..recipe.mix }, ..recipe }.generate();
+            delay_answers(&mut ops, [37, 170, 450][seed as usize / 6 % 3], 200 * recipe.gap);
+            if seed % 3 > 0 {
+                swap_an_answer(&mut ops, seed);
+            }
+            let gap =
+                if seed % 2 == 0 { Moment::NEVER } else { ops[500 + seed as usize * 37 % 500].earliest() };
+            let known: Vec<Op> =
+                ops.iter().filter_map(|op| crate::streaming::follow::known_before(gap, op)).collect();
+            let history = KeyHistory { model, drained: gap == Moment::NEVER, ops: &known };
+            let is_legal = checker::find_order(history, &Default::default()).is_ok();
+            let KeyCounts { passed, violated, .. } = follow(model, &ops, gap).keys;
+            assert_eq!(passed == 1, is_legal && gap == Moment::NEVER, "{model}, seed {seed}");
+            // A witness with a request that ended after the gap proves nothing, and either check may find another.
+            let is_proved = violation_before(&config(model), gap, &ops).is_some();
+            assert!(if violated == 1 { !is_legal } else { !is_proved }, "{model}, seed {seed}");
+            assert!(gap < Moment::NEVER || is_proved != is_legal, "{model}, seed {seed}");
+            verdicts[violated as usize] += 1;
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 40), "both verdicts must be common: {verdicts:?}");
+}
+
+/// Each slow request overlaps 4,000 operations and 80 rounds.
+#[test]
+fn slow_requests_on_a_hot_key_have_each_operation_searched_only_a_few_times() {
+    for (model, read, write) in
+        [(Model::Register, 50, 30), (Model::FifoQueue, 55, 45), (Model::Append, 998, 2)]
+    {
+        let plain = Recipe::new(model, 30_000);
+        let mix = Mix { read, write, ..plain.mix };
+        let mut ops = Recipe { mix, gap: MILLISECOND / 2, found: 1.0, ..plain }.generate();
+        delay_answers(&mut ops, 100, 2000 * MILLISECOND);
+        let Followed { keys, scans, searched, max_held, .. } = follow(model, &ops, Moment::NEVER);
+        assert_eq!((keys.passed, scans), (1, 0), "{model}");
+        assert!(searched < 4 * 30_000 && max_held < 5 * 4000, "{model}: {searched}, {max_held}");
+    }
+}
+
+#[test]
+fn a_violation_behind_a_slow_request_is_found_without_another_arrival() {
+    let mut ops = Recipe { found: 1.0, ..Recipe::new(Model::Register, 1000) }.generate();
+    Flaw::Corrupt.plant(Model::Register, &mut ops);
+    delay_answers(&mut ops, 1000, 5000 * MILLISECOND);
+    let mut shard =
+        Shard::new(config(Model::Register), Share { index: 1, of: 3 }, io::sink(), &Scratch::default());
+    let mut arrivals = Arrivals::default();
+    arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops.iter().map(timed))));
+    let finds = |round: &i64| {
+        let frontier = Frontier { watermark: Moment((round * ROUND).into()), gap: Moment::NEVER };
+        let suspects = shard.advance(frontier, arrivals.due(0, frontier)).unwrap();
+        arrivals.pass(frontier);
+        !suspects.is_empty()
+    };
+    assert!((0..5100 * MILLISECOND / ROUND).find(finds).is_some());
+}
+
 #[test]
 fn following_and_checking_whole_agree_on_revisions() {
     let mut verdicts = [0, 0];
@@ -380,7 +458,7 @@ fn an_excerpt_proves_nothing_where_a_dropped_delete_could_explain_it() {
             key: KEY,
             operations: 3,
             since: Moment::NEVER,
-            stuck_window: Some(stuck_window),
+            stuck_window: Some(StuckAt::Window(stuck_window)),
         };
         recheck.open(vec![suspect], &Bucket { ops: &ops, scans: Cell::new(0) }).unwrap();
         recheck.violated_keys()
