@@ -302,6 +302,16 @@ fn a_list_or_a_queue_that_is_too_long_to_hold_gets_the_violation_of_its_whole_hi
     }
 }
 
+/// The window of such a backlog fits in memory only if it is not left to double.
+#[test]
+fn a_long_queue_passes_with_a_backlog_that_nearly_fills_its_memory() {
+    let enqueue = |value: i64| (Call::Enqueue(value.into()), Some(Reply::Done));
+    let dequeue = |value: i64| (Call::Dequeue, Some(Reply::Saw(Some(value.into()))));
+    let flow = (0..20_000).flat_map(|value| [enqueue(value + 950), dequeue(value)]);
+    let record = InMemory::in_turn((0..950).map(enqueue).chain(flow));
+    record.assert_passes(Model::FifoQueue, &Vec::from_iter((0..410_000).step_by(500)));
+}
+
 /// Each witness needs an operation from the queue's first moments.
 #[test]
 fn a_long_queue_is_held_to_what_it_did_long_ago() {

@@ -13,8 +13,9 @@ use crate::streaming::nanos;
 
 /// Up to this many open operations are searched again in every round that tells more about them.
 const SHORT: u32 = 64;
-/// A window that is longer than this grows by only so many operations, or by a quarter, since its search needs memory.
-const MAX_DOUBLED: u32 = 1 << 17;
+/// A search needs memory. So between two, a window grows by at most one operation for so many bytes of the key's limit, or by
+/// a quarter if that is more.
+const BYTES_AN_ARRIVAL: usize = 8 << 10;
 /// After a search, a long window waits so long for each of its operations, which is several times what the search took.
 const REST_NS: i64 = 10_000;
 /// More than nearly any operation takes when it is packed.
@@ -90,7 +91,7 @@ impl OpenOps {
         let heap = match &self.held {
             _ if self.is_waiting() && self.searched > SHORT => 0,
             Held::Loose(ops) => size_of_val(&ops[..]),
-            Held::Packed(bytes) => bytes.capacity(),
+            Held::Packed(bytes) => bytes.len(),
         };
         heap + BYTES_AN_ENTRY
     }
@@ -132,14 +133,20 @@ impl OpenOps {
         self.is_behind
     }
 
-    /// Adds `arrivals` with no search, unless one is due at `watermark`, and tells whether it did.
-    pub fn defer<'a>(&mut self, arrivals: impl Iterator<Item = &'a Op> + Clone, watermark: Moment) -> bool {
+    /// Adds `arrivals` with no search, unless one is due at `watermark`, and tells whether it did. A search may take `memory`.
+    pub fn defer<'a>(
+        &mut self,
+        arrivals: impl Iterator<Item = &'a Op> + Clone,
+        watermark: Moment,
+        memory: usize,
+    ) -> bool {
         let is_short = self.searched <= SHORT;
         self.is_behind |= arrivals.clone().any(|op| is_urgent(op, true));
         self.note_ends(arrivals.clone());
         self.schedule(arrivals.clone());
         let count = self.count.saturating_add(arrivals.clone().count() as u32);
-        let has_grown = count - self.searched >= self.searched.min(MAX_DOUBLED.max(self.searched / 4));
+        let room = u32::try_from(memory / BYTES_AN_ARRIVAL).unwrap_or(u32::MAX);
+        let has_grown = count - self.searched >= room.clamp(self.searched / 4, self.searched);
         if self.due < nanos(watermark) || self.is_waiting() && is_short || self.is_behind && has_grown {
             return false;
         }
@@ -216,7 +223,7 @@ mod tests {
         let enqueues = (0..1000).map(|value| op(Call::Enqueue(value.into()), Reply::Done)).collect();
         let now = Time(2).exact();
         let mut open = OpenOps::new(Model::FifoQueue, enqueues, now, now);
-        assert!(open.defer([op(Call::Dequeue, Reply::Saw(Some(0.into())))].iter(), now));
-        assert!(!open.defer([op(Call::Dequeue, Reply::Saw(None))].iter(), now));
+        assert!(open.defer([op(Call::Dequeue, Reply::Saw(Some(0.into())))].iter(), now, 1 << 30));
+        assert!(!open.defer([op(Call::Dequeue, Reply::Saw(None))].iter(), now, 1 << 30));
     }
 }

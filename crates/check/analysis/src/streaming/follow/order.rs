@@ -205,7 +205,8 @@ impl KeyOrder {
             return Ok(());
         }
         let mut carried = carried.unwrap_or_default();
-        if !(shared.has_ended && watermark == shared.watermark) && carried.defer(ops.clone(), watermark) {
+        let is_last = shared.has_ended && watermark == shared.watermark;
+        if !is_last && carried.defer(ops.clone(), watermark, shared.limits.memory) {
             shared.open.insert(key, carried);
             return Ok(());
         }
