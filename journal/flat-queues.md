@@ -79,4 +79,4 @@ Where unknown dequeues are rare, the pool now lasts. Where they are frequent and
 **We blamed a FIFO checker's growth on unknown dequeues, and most of it was something else.** With those on disk and the count of audited messages cut down to the backlog, a generated night still took 522 MiB after its first tenth.
 The verifier's state of each retired queue was an empty deque that had kept the capacity of its longest backlog. Copying the state after each cut, with no other change to what is kept, gave 157 MiB.
 
-A FIFO queue's window is unpacked, checked and packed again whenever it has grown by a quarter, and the profile is flat but for `malloc`. That is six times the live rate, but a checker that is replaced in the fifth hour needs about 45 minutes to read the record again. It was left so.
+A FIFO queue's window is unpacked, checked and packed again whenever it has grown by a quarter, and the profile is flat but for `malloc`. That is six times the live rate, but a checker that is replaced in the fifth hour needs about 45 minutes to read the record again. [Later work](hot-keys.md) made that quicker.

@@ -204,7 +204,14 @@ impl<K: DiskKey, V: Serialize + DeserializeOwned> DiskMap<K, V> {
     }
 }
 
+#[cfg(test)]
+thread_local! {
+    pub(crate) static ENTRIES_READ: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 fn unpack<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, redb::Error> {
+    #[cfg(test)]
+    ENTRIES_READ.set(ENTRIES_READ.get() + 1);
     Ok(postcard::from_bytes(bytes).map_err(io::Error::other)?)
 }
 

@@ -279,10 +279,11 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::streaming::disk_map::ENTRIES_READ;
 
     /// About 30 writes fit in memory, and some are on disk before the first is asked for.
     #[test]
-    fn the_writes_for_a_refusal_are_those_of_a_scan_of_all() {
+    fn the_writes_for_a_refusal_are_found_without_a_scan_of_all() {
         let (mut pending, mut all) =
             (Pending::new(&Scratch::new(&std::env::temp_dir(), 32 << 10)), Vec::new());
         pending.reserved = (0..2000).step_by(5).map(Value::Int).collect();
@@ -305,7 +306,9 @@ mod tests {
                 let mut expected = Vec::from_iter(alike.map(|(_, op)| op.clone()));
                 expected.sort_by_key(|op| is_swap.then_some(Reverse(op.id)));
                 expected.truncate(10);
+                ENTRIES_READ.set(0);
                 assert_eq!(pending.writes(key, reserved, kind, 10).unwrap(), expected);
+                assert!(seq == 201 || ENTRIES_READ.get() <= 20, "{} were read", ENTRIES_READ.get());
                 assert_eq!(pending.ranks.len() as u64 + pending.old_ranks.len(), all.len() as u64);
             }
         }
