@@ -43,6 +43,7 @@ mod placement;
 mod prefixes;
 mod provision;
 mod replacement;
+mod retirements;
 mod roles;
 mod run;
 mod run_spec;

@@ -19,6 +19,7 @@ use verdict::Load;
 
 use crate::deadline::{Deadline, Extensions};
 use crate::placement::Slot;
+use crate::retirements::Retirements;
 use crate::run::Run;
 use crate::shares;
 use crate::unsent_load::UnsentLoad;
@@ -92,7 +93,7 @@ impl Run {
         let (mut extensions, mut unsent) = (Extensions::default(), UnsentLoad::default());
         let (mut paced, mut failed, mut last_burst) = (None, None, start);
         let mut undelivered = driver::Undelivered { oldest: None };
-        let mut retired_queues = driver::RetiredQueues::default();
+        let mut retired_queues = Retirements::default();
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
         loop {
             driven = if self.drive(&load).await { time.stopwatch() } else { driven };
@@ -208,18 +209,14 @@ impl Run {
     }
 
     /// One driver's unknown dequeue could explain the loss of any driver's message, so all must leave its queue.
-    async fn share_retired_queues(&self, untold: &mut driver::RetiredQueues) {
+    async fn share_retired_queues(&self, retirements: &mut Retirements) {
         if !self.run_spec.plan.retires_queues() {
             return;
         }
         // The second exchange passes on the news of the first.
         for _ in 0..2 {
-            let drivers = self.roles.poll(RoleKind::Driver, &std::mem::take(untold), POLL_TIMEOUT).await;
-            for (queue, times) in drivers.into_iter().flat_map(|(_, own)| own) {
-                let known = untold.0.entry(queue).or_default();
-                *known = times.max(*known);
-            }
-            if untold.0.is_empty() {
+            let replies = self.roles.poll(RoleKind::Driver, &retirements.take_request(), POLL_TIMEOUT).await;
+            if !retirements.hear(replies.into_iter().map(|(driver, reply)| (driver.number, reply))) {
                 return;
             }
         }

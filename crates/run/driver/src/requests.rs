@@ -85,9 +85,14 @@ pub struct Undelivered {
 }
 
 /// For FIFO queues: tells the driver how often some of the plan's queues have been replaced after an unknown dequeue. The
-/// reply is the driver's latest replacements, and a page of all that it knows.
+/// reply has the driver's own latest replacements.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct RetiredQueues(pub BTreeMap<u64, u64>);
+pub struct RetiredQueues {
+    pub retired: BTreeMap<u64, u64>,
+    /// In the request, asks for a page of all that the driver knows too, from this queue on. In the reply, where the next page
+    /// begins, if there is one.
+    pub page: Option<u64>,
+}
 
 /// Ends the load, waits for the operations in flight and for late replies, and closes every connection to the store.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -222,7 +227,7 @@ rpc::requests! {
     Poll => Progress;
     Publish => ();
     Undelivered => Option<u64>;
-    RetiredQueues => BTreeMap<u64, u64>;
+    RetiredQueues => RetiredQueues;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;

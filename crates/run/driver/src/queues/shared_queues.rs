@@ -20,6 +20,7 @@ use history::Reply;
 use plan::Plan;
 use record::Answer;
 
+use crate::RetiredQueues;
 use crate::engine::job::Intent;
 use crate::generate::home_keys::Home;
 use crate::queues::audit::released;
@@ -28,7 +29,7 @@ use crate::queues::audit::released;
 const MAX_SUBSTITUTES: usize = 8;
 /// Choosing substitutes passes over every spent rank below them.
 const CHOICE_INTERVAL: Duration = Duration::from_millis(50);
-/// How many old retirements a driver passes on in each exchange, for the sake of one that has just started.
+/// How many old retirements a driver passes on in one exchange, for the sake of one that has just started.
 const PAGE: usize = 1024;
 
 pub struct SharedQueues {
@@ -41,8 +42,6 @@ pub struct SharedQueues {
     retired: BTreeMap<u64, u64>,
     /// This driver's own retirements since the last exchange.
     news: BTreeMap<u64, u64>,
-    /// The rank at which the next exchange's page begins.
-    next_page: u64,
     /// The ranks and generations that this driver has enqueued to, and has not found empty since they were retired.
     unemptied: BTreeSet<(u64, u64)>,
     substitutes: Vec<u64>,
@@ -52,7 +51,7 @@ pub struct SharedQueues {
 impl SharedQueues {
     /// `None` unless the plan has FIFO queues and an allowance of further ones.
     pub fn new(plan: &Plan, home: Home) -> Option<SharedQueues> {
-        let (retired, news, next_page, unemptied, substitutes, chosen_at) = Default::default();
+        let (retired, news, unemptied, substitutes, chosen_at) = Default::default();
         plan.retires_queues().then(|| SharedQueues {
             ranks: plan.workload.keys,
             home,
@@ -60,7 +59,6 @@ impl SharedQueues {
             duration: plan.workload.duration,
             retired,
             news,
-            next_page,
             unemptied,
             substitutes,
             chosen_at,
@@ -121,13 +119,16 @@ impl SharedQueues {
         Some(Key(rank))
     }
 
-    /// Adopts the retirements of other drivers. Returns this one's latest, and the next page of all that it knows.
-    pub fn exchange(&mut self, retired: BTreeMap<u64, u64>) -> BTreeMap<u64, u64> {
-        retired.into_iter().for_each(|(rank, generation)| raise(&mut self.retired, rank, generation));
-        let (mut told, mut rest) = (std::mem::take(&mut self.news), self.retired.range(self.next_page..));
-        told.extend(rest.by_ref().take(PAGE));
-        self.next_page = rest.next().map_or(0, |(&rank, _)| rank);
-        told
+    /// Adopts the retirements of other drivers. Returns this one's latest, and any page that is asked for.
+    pub fn exchange(&mut self, told: RetiredQueues) -> RetiredQueues {
+        told.retired.into_iter().for_each(|(rank, generation)| raise(&mut self.retired, rank, generation));
+        let mut retired = std::mem::take(&mut self.news);
+        let page = told.page.and_then(|first| {
+            let mut rest = self.retired.range(first..);
+            retired.extend(rest.by_ref().take(PAGE));
+            rest.next().map(|(&rank, _)| rank)
+        });
+        RetiredQueues { retired, page }
     }
 
     fn choose_substitutes(&mut self, elapsed: Duration) {
@@ -209,18 +210,21 @@ mod tests {
         let (mut one, mut other) = (queues(), queues());
         other.settle(Key(1), Enqueue, &Answer::Ok(Reply::Done), END);
         one.settle(Key(67), Dequeue, &Answer::Unknown, END);
-        other.exchange(one.exchange([(1, 1)].into()));
+        other.exchange(one.exchange(RetiredQueues { retired: [(1, 1)].into(), page: Some(0) }));
         assert_eq!([routes(&mut one, 1), routes(&mut other, 1)], [[70, 70], [70, 1]]);
     }
 
     #[test]
     fn a_new_driver_learns_every_retirement_from_replies_of_a_bounded_size() {
         let (mut old, mut new) = (queues(), queues());
-        old.exchange((0..10_000).map(|rank| (rank, 1)).collect());
-        for _ in 0..10 {
-            let page = old.exchange(BTreeMap::new());
-            assert!(page.len() <= PAGE);
-            new.exchange(page);
+        let told = RetiredQueues { retired: (0..10_000).map(|rank| (rank, 1)).collect(), page: None };
+        assert_eq!(old.exchange(told).retired, [].into(), "old retirements are told only on request");
+        let mut page = Some(0);
+        while page.is_some() {
+            let reply = old.exchange(RetiredQueues { retired: BTreeMap::new(), page });
+            assert!(reply.retired.len() <= PAGE);
+            page = reply.page;
+            new.exchange(reply);
         }
         assert_eq!(new.retired, old.retired);
     }

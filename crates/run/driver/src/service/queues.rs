@@ -1,6 +1,5 @@
 //! The requests that only queues need: the drain, and what the drivers tell each other of their queues.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -64,11 +63,8 @@ impl Driver {
         self.flush().await.map(|()| searched)
     }
 
-    pub(super) async fn retire_queues(
-        self: Arc<Self>,
-        RetiredQueues(retired): RetiredQueues,
-    ) -> anyhow::Result<BTreeMap<u64, u64>> {
+    pub(super) async fn retire_queues(self: Arc<Self>, told: RetiredQueues) -> anyhow::Result<RetiredQueues> {
         let queues = self.worker_context.shared_queues.as_ref().context("the plan retires no queues")?;
-        Ok(queues.lock().exchange(retired))
+        Ok(queues.lock().exchange(told))
     }
 }
