@@ -10,10 +10,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use futures::future::try_join_all;
-use history::{GroupModel, Model, NodeId, Time};
+use history::{GroupModel, NodeId, Time};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::placement::Slot;
+use crate::read_batches::{self, ReadBatches};
 use crate::run::{Run, shorten};
 
 /// How long a checker's watermark may stand still: 10 times the longest search of one key.
@@ -26,14 +28,12 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A machine that takes longer to list its nodes' exits may have stood still.
 const LONGEST_PROMPT_ANSWER: Duration = Duration::from_secs(1);
-const KEYS_AT_ONCE: usize = 20_000;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
 /// How often the keys are read if a node is restarted each time. A store may be expected to stop at any rate.
 const MAX_PASSES: usize = 3;
 
-/// The outcome of one round over one checker's keys.
-#[derive(Default)]
+/// The outcome of one round over the unread keys.
 struct Round {
     keys: usize,
     /// Nodes that the drivers gave up on.
@@ -223,34 +223,50 @@ impl Run {
 
     /// Fails if a node does not answer, but only once the other nodes have been asked about every key.
     async fn read_finally(&self, since: Time) -> Result<()> {
-        let plan = &self.run_spec.plan;
         for _ in 0..MAX_ROUNDS {
             let as_of = self.stamp().await?;
             self.roles.poll(RoleKind::Driver, &driver::Publish, PUBLISH_TIMEOUT).await;
-            let shares =
-                Slot::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, since, as_of));
-            let rounds = try_join_all(shares).await?;
-            self.require_answers(&rounds.iter().flat_map(|round| &round.silent).copied().collect())?;
-            if rounds.iter().all(|round| round.keys == 0) {
+            let round = self.read_unread(since, as_of).await?;
+            self.require_answers(&round.silent)?;
+            if round.keys == 0 {
                 break;
             }
         }
         Ok(())
     }
 
-    async fn read_share(&self, checker: Slot, healed: Time, as_of: Time) -> Result<Round> {
-        let drivers: Vec<Slot> = Slot::all(RoleKind::Driver, &self.run_spec.plan).collect();
-        let (mut from, mut round) = (0, Round::default());
-        loop {
-            let unread = live_check::Unread { healed, as_of, from };
-            let (_, keys) = self.roles.ask(checker, &unread, LONG_CALL_TIMEOUT).await?;
-            let Some(last) = keys.iter().max() else { return Ok(round) };
-            (from, round.keys) = (last + 1, round.keys + keys.len());
-            let parts = divide(&keys, drivers.len(), self.run_spec.plan.workload.model);
-            let parts = parts.iter().zip(&drivers);
-            let reads = parts.map(|(keys, &driver)| self.read_keys(driver, keys, round.silent.clone()));
-            round.silent = try_join_all(reads).await?.into_iter().flatten().collect();
-        }
+    async fn read_unread(&self, healed: Time, as_of: Time) -> Result<Round> {
+        let plan = &self.run_spec.plan;
+        let [drivers, checkers] =
+            [RoleKind::Driver, RoleKind::Checker].map(|kind| Vec::from_iter(Slot::all(kind, plan)));
+        let batches = &ReadBatches::new(drivers.len(), checkers.len(), plan.workload.model);
+        let silent = &Mutex::new(BTreeSet::new());
+        let list = |checker| async move {
+            let (mut from, mut listed) = (0, 0);
+            loop {
+                let unread = live_check::Unread { healed, as_of, from };
+                let (_, keys) = self.roles.ask(checker, &unread, LONG_CALL_TIMEOUT).await?;
+                let Some(last) = keys.iter().max() else { break };
+                (from, listed) = (last + 1, listed + keys.len());
+                batches.add(&keys).await;
+            }
+            batches.end_listing();
+            anyhow::Ok(listed)
+        };
+        let read = |(index, driver)| async move {
+            while let Some(keys) = batches.take(index).await {
+                let known = silent.lock().clone();
+                let found = self.read_keys(driver, &keys, known).await?;
+                silent.lock().extend(found);
+            }
+            anyhow::Ok(())
+        };
+        let (listed, _) = futures::try_join!(
+            try_join_all(checkers.into_iter().map(list)),
+            try_join_all(drivers.into_iter().enumerate().map(read))
+        )?;
+        let silent = silent.lock().clone();
+        Ok(Round { keys: listed.into_iter().sum(), silent })
     }
 
     /// Returns `silent`, and any further nodes that were given up on.
@@ -260,23 +276,10 @@ impl Run {
         keys: &[u64],
         mut silent: BTreeSet<NodeId>,
     ) -> Result<BTreeSet<NodeId>> {
-        for keys in keys.chunks(KEYS_AT_ONCE) {
+        for keys in keys.chunks(read_batches::MAX_KEYS) {
             let order = driver::ReadFinally { keys: keys.to_vec(), silent };
             silent = self.ask_while_busy(driver, &order).await?.1;
         }
         Ok(silent)
     }
-}
-
-/// Each driver's part of `keys`. Only the driver that used a lock knows whether it is free, so a lock goes to that
-/// driver unless it has been replaced.
-fn divide(keys: &[u64], drivers: usize, model: Model) -> Vec<Vec<u64>> {
-    let Model::Group(GroupModel::Lock(_)) = model else {
-        return keys.chunks(keys.len().div_ceil(drivers)).map(<[u64]>::to_vec).collect();
-    };
-    let mut parts = vec![Vec::new(); drivers];
-    for &key in keys {
-        parts[(key / driver::session::GROUPS_PER_DRIVER) as usize % drivers].push(key);
-    }
-    parts
 }

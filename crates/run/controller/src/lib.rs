@@ -42,6 +42,7 @@ mod phases;
 mod placement;
 mod prefixes;
 mod provision;
+mod read_batches;
 mod replacement;
 mod retirements;
 mod roles;

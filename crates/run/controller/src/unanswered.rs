@@ -82,7 +82,11 @@ impl Run {
     async fn fail_for_a_limit(&self, since: Time) -> Result<Option<Time>> {
         let (plan, from) = (&self.run_spec.plan, self.stamp().await?);
         let limit = plan.store.ready.heal;
-        let time = plan.workload.timeout.saturating_mul(TIMEOUTS).clamp(limit + limit / 4, 4 * limit);
+        let timeout = match plan.workload.model.group() {
+            Some(_) => plan.workload.timeout,
+            None => driver::shortest_final_timeout(plan),
+        };
+        let time = timeout.saturating_mul(TIMEOUTS).clamp(limit + limit / 4, 4 * limit);
         while self.read_everything(since).await.is_err() && self.has_unanswered_request().await {
             if self.stamp().await?.since(from) >= time && !self.is_prolonged(time, from) {
                 return Ok(Some(from));

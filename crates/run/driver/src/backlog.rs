@@ -16,6 +16,11 @@ impl<T> Backlog<T> {
         self.queues[usize::from(is_retry)].push_back(request);
     }
 
+    /// Makes it the next of the ordinary requests.
+    pub fn push_front(&mut self, request: T) {
+        self.queues[0].push_front(request);
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let turn = usize::from(self.is_retry_next);
         self.is_retry_next = !self.is_retry_next;

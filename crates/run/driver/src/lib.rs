@@ -37,6 +37,7 @@ mod workloads;
 pub use adapters::extra_registers_timeout;
 pub use availability::activity::RecentActivity;
 pub use availability::successes::RecentSuccesses;
+pub use engine::final_timeouts::shortest_final_timeout;
 pub use engine::session;
 pub use host::{Host, Segments, ThisProcess};
 pub use progress::{Counts, ErrorCount, Progress};

@@ -90,6 +90,15 @@ impl WorkerContext {
         crate::final_reads_timeout(plan, self.is_unrecovered.load(Ordering::Relaxed))
     }
 
+    /// The clock for the limit on the final reads or the drain. An [`Unrecovered`](crate::Unrecovered) store has already had its
+    /// slowed limit. If it still answers now and then, a longer silence would hardly ever come.
+    pub fn silence_clock(&self) -> Arc<LimitClock> {
+        match self.is_unrecovered.load(Ordering::Relaxed) {
+            true => Arc::default(),
+            false => self.limit_clock.clone(),
+        }
+    }
+
     /// How fast the controller wants this driver's load now.
     pub fn tempo(&self) -> Tempo {
         Tempo { share: *self.share.lock(), burst_until: *self.burst_until.lock() }

@@ -1,7 +1,7 @@
 //! A job: an operation that has been chosen, but not yet given to a worker.
 
 use adapters::Key;
-use history::{Call, Model, OpId, Properties, Value};
+use history::{Call, Model, NodeId, OpId, Properties, Value};
 use plan::Workload;
 use record::Answer;
 use tokio::time::Instant;
@@ -61,6 +61,11 @@ pub trait Source {
     /// notes its own.
     fn is_final(&self) -> bool {
         true
+    }
+
+    /// How many of its requests the `node` may come to hold at once, if they are [final](Self::is_final).
+    fn depth(&self, _node: NodeId) -> usize {
+        0
     }
 
     /// Whether the job is a write of the load, to a key that may be written again at any time.

@@ -7,6 +7,7 @@
 pub mod call;
 pub mod client_pool;
 pub mod context;
+pub mod final_timeouts;
 pub mod in_flight;
 pub mod job;
 pub mod lanes;

@@ -28,6 +28,7 @@ use crate::availability::limit_clock::LimitClock;
 use crate::availability::waits::{FinalRequest, Outcome};
 use crate::engine::client_pool::Pool;
 use crate::engine::context::WorkerContext;
+use crate::engine::final_timeouts::FinalTimeouts;
 use crate::engine::in_flight::InFlight;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
@@ -45,9 +46,6 @@ const TICKS_A_COMMIT: u32 = 2;
 const SHORTEST_TICK: Duration = Duration::from_millis(2);
 /// Well under the gap that the pace takes for a stall.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
-/// A short timeout keeps a load going beside sick nodes. Afterwards it would only waste a slow node's answers, so a request
-/// may take this part of the plan's `final_reads_timeout`, up to this long.
-const FINAL_TIMEOUT: (u32, Duration) = (30, Duration::from_secs(1));
 /// The interval and timeout for asking the store who leads. A new leader gets a sweep of reads, and may not
 /// last long.
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
@@ -73,7 +71,7 @@ pub struct WorkerPool {
     sendable: VecDeque<Assignment>,
     /// A job that found no worker tries again only at a commit or a tick. Sent as each reply came, each would need a packet.
     may_release: bool,
-    final_timeout: Duration,
+    final_timeouts: FinalTimeouts,
     /// Dropping a sender releases the read that chases a write of that key.
     chased_writes: FxHashMap<Key, oneshot::Sender<()>>,
     pool: Pool,
@@ -108,9 +106,7 @@ impl WorkerPool {
             committing: VecDeque::new(),
             sendable: VecDeque::new(),
             may_release: false,
-            final_timeout: (plan.tester.final_reads_timeout / FINAL_TIMEOUT.0)
-                .min(FINAL_TIMEOUT.1)
-                .max(plan.workload.timeout),
+            final_timeouts: FinalTimeouts::new(plan),
             chased_writes: FxHashMap::default(),
             pool,
             lanes,
@@ -124,22 +120,28 @@ impl WorkerPool {
         self.worker_context.final_reads_timeout(plan)
     }
 
-    /// That of each request of a source.
-    pub fn timeout(&self, is_final: bool) -> Duration {
-        if is_final { self.final_timeout } else { self.worker_context.timeout }
-    }
-
-    pub fn limit_clock(&self) -> Arc<LimitClock> {
-        self.worker_context.limit_clock.clone()
-    }
-
-    /// The clock for a node's silence in the final reads. An [`Unrecovered`](crate::Unrecovered) store has already had its
-    /// slowed limit. If it still answers now and then, a longer silence would hardly ever come.
-    pub fn silence_clock(&self) -> Arc<LimitClock> {
-        match self.worker_context.is_unrecovered.load(Ordering::Relaxed) {
-            true => Arc::default(),
-            false => self.limit_clock(),
+    /// The shortest and the longest that a source's requests may get. While the drivers probe, a hang is to be shown, which
+    /// takes many tries.
+    pub fn timeouts(&self, is_final: bool) -> (Duration, Duration) {
+        let WorkerContext { timeout, pause, is_unrecovered, .. } = &*self.worker_context;
+        let shortest = self.final_timeouts.shortest;
+        match is_final {
+            false => (*timeout, *timeout),
+            true if pause.since().is_some() => (shortest, shortest),
+            true => (shortest, self.final_timeouts.longest(is_unrecovered.load(Ordering::Relaxed))),
         }
+    }
+
+    fn timeout(&self, source: &impl Source, job: &Job) -> Duration {
+        let node = job.permit.lane.node;
+        match self.timeouts(source.is_final()) {
+            (shortest, longest) if shortest == longest => shortest,
+            (_, longest) => self.final_timeouts.wanted(node, source.depth(node)).min(longest),
+        }
+    }
+
+    pub fn silence_clock(&self) -> Arc<LimitClock> {
+        self.worker_context.silence_clock()
     }
 
     pub fn scoreboard(&self) -> &Scoreboard {
@@ -238,6 +240,10 @@ impl WorkerPool {
                 let may_be_abandoned = source.is_paused() | context.recovery_probes.take_abandoned();
                 in_flight.wake_if(|overdue_from| may_be_abandoned || overdue_from <= now);
                 self.tick(source, now);
+                // These requests may outlast the load's timeout, and a driver that waits for one has not stalled.
+                if source.is_final() && at_the_store > 0 {
+                    context.activity.record_send();
+                }
             }
         }
     }
@@ -343,7 +349,7 @@ impl WorkerPool {
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             is_repeatable_write: source.can_repeat_write(&started.job),
-            timeout: self.timeout(source.is_final()),
+            timeout: self.timeout(source, &started.job),
             started,
         }
     }
@@ -372,6 +378,7 @@ impl WorkerPool {
             self.worker_context.waits.lock().note_served_kind(job.intent.call(report.id).kind());
         }
         if let Some(request) = self.final_request(source, job) {
+            self.final_timeouts.note(job.permit.lane.node, now - job.permit.granted, &report.answer);
             let WorkerContext { waits, unacknowledged, .. } = &*self.worker_context;
             if self.redelivers && job.intent == Intent::Dequeue && report.answer == Answer::Unknown {
                 unacknowledged.note_lost_delivery(job.key);

@@ -127,7 +127,7 @@ async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
     let probes = lose_a_reply_after_the_canaries(Duration::from_millis(700)).await;
     assert_eq!(probes, (2 + 8) * (3 + 1), "one of the three queues was probed again");
     // A redelivery that is later than the plan says is pushed by fillers too.
-    assert_eq!(lose_a_reply_after_the_canaries(Duration::from_secs(2)).await, probes + 6 * 8);
+    assert_eq!(lose_a_reply_after_the_canaries(Duration::from_secs(2)).await, probes + 3 * 8);
 }
 
 #[tokio::test(start_paused = true)]
@@ -213,7 +213,7 @@ async fn a_canary_that_is_held_back_at_the_tail_after_its_first_delivery_is_push
 
 /// Its fillers pile up while it answers "empty", and each burst delivers only so many.
 #[tokio::test(start_paused = true)]
-async fn known_bug_y_702_a_slow_queue_that_delivers_in_bursts_is_drained() {
+async fn a_slow_queue_that_delivers_in_bursts_is_drained() {
     let rig = loaded(|store| store.delay = Some(Box::new(|_| Duration::from_millis(20)))).await;
     let bursts = async {
         loop {

@@ -357,6 +357,15 @@ impl Lanes {
         self.grant(LaneId { node, observes: intent.observes(), shard: self.shard_of(key) }, now)
     }
 
+    /// As [`only`](Self::only), for a source that limits each node's requests itself. A lane that is only slow gets them all.
+    pub fn unless_failing(&mut self, node: NodeId, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
+        let id = LaneId { node, observes: intent.observes(), shard: self.shard_of(key) };
+        match self.lanes.get(&id).is_some_and(|lane| !lane.failing && lane.is_silent(now, self.max_silence)) {
+            true => (!self.is_full(node)).then(|| self.regardless(Some(node), key, intent, now)),
+            false => self.grant(id, now),
+        }
+    }
+
     /// A permit whatever the lanes' health, while the load is paused. Unless a `node` is given, the nodes take turns,
     /// and one that hangs is passed over.
     pub fn regardless(&mut self, node: Option<NodeId>, key: Key, intent: Intent, now: Instant) -> Permit {

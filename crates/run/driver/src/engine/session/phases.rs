@@ -307,7 +307,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             (CancellationToken::new(), self.shared.worker_context.final_reads_timeout(&self.settings.plan));
         let progress = Arc::new(Notify::new());
         let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
-        let clock = self.shared.worker_context.limit_clock.clone();
+        let clock = self.shared.worker_context.silence_clock();
         let give_up = async {
             loop {
                 tokio::select! {

@@ -26,7 +26,7 @@ use adapters::Key;
 use history::{NodeId, count};
 use plan::{Plan, Workload};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::early::Early;
@@ -40,8 +40,10 @@ use crate::engine::worker_pool::WorkerPool;
 
 /// A store's timer may fire late.
 const REDELIVERY_SLACK: Duration = Duration::from_millis(500);
-/// The shortest and the longest pause between two sweeps that look for probes.
-const POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// The shortest and the longest pause between two sweeps that look for probes. A store may deliver only in short bursts.
+const POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(200));
+/// The pause between two batches of fillers doubles up to this.
+const LONGEST_FILLER_INTERVAL: Duration = Duration::from_secs(1);
 /// A dequeue with an unknown outcome may hide a message for longer than the canaries before it were hidden, so
 /// its queue starts again, up to this many times. After that the search for a missing message covers it, since it lasts as
 /// long as any canary may take.
@@ -49,6 +51,9 @@ const ATTEMPTS: usize = 3;
 /// If more queues than this would start again, and more than one in so many, dequeues time out too often for that to help.
 const FEW_QUEUES: usize = 8;
 const FUTILE_SHARE: usize = 8;
+/// One stall of a node can make a sweep last for the whole limit, and leave it unclean. So the drain gives up only after so
+/// many in a row have brought it no further.
+const MIN_FUTILE_SWEEPS: u32 = 5;
 
 /// Whether the queues were shown to be empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,9 +169,9 @@ impl<'a> Drain<'a> {
         let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan));
         let limit = Limit {
             length: worker_pool.final_reads_timeout(plan) + redelivery,
-            clock: worker_pool.limit_clock(),
+            clock: worker_pool.silence_clock(),
         };
-        let windows = Windows::new(worker_pool.timeout(resumed.is_none()));
+        let windows = Windows::new(worker_pool.timeouts(resumed.is_none()));
         Drain { worker_pool, down, resumed, redelivery, limit, deliveries, windows }
     }
 
@@ -226,6 +231,7 @@ impl<'a> Drain<'a> {
         self.worker_pool.scoreboard().set_waiting(Some(format!("{} to accept a {kind}", queues(keys))));
         let mut probes = Probes::send(kind, self, keys).await?;
         let (mut pending, mut interval) = (keys.to_vec(), POLL_INTERVALS.0);
+        let mut fillers_due = Instant::now();
         let (began, mut may_close) = (Instant::now(), kind == Kind::Canary);
         let mut waiting = format!("{} to deliver a {kind}", queues(keys));
         loop {
@@ -255,11 +261,14 @@ impl<'a> Drain<'a> {
                 self.worker_pool.close_consumers().await;
                 may_close = false;
             }
-            if interval > POLL_INTERVALS.0 {
-                probes.send_fillers(self, &pending, waited > self.redelivery).await?;
+            if Instant::now() >= fillers_due {
+                if interval > POLL_INTERVALS.0 {
+                    probes.send_fillers(self, &pending, waited > self.redelivery).await?;
+                }
+                fillers_due = Instant::now() + interval;
+                interval = LONGEST_FILLER_INTERVAL.min(2 * interval);
             }
-            sleep(interval).await;
-            interval = POLL_INTERVALS.1.min(2 * interval);
+            sleep_until(fillers_due.min(Instant::now() + POLL_INTERVALS.1)).await;
         }
     }
 
@@ -268,7 +277,9 @@ impl<'a> Drain<'a> {
         // The queues that lack their second clean sweep, and those of them that lack their first.
         let (mut unfinished, mut unclean) = (keys.to_vec(), keys.to_vec());
         let (mut fewest, mut last_fewer) = ((keys.len(), keys.len()), Instant::now());
+        let mut futile_sweeps = 0;
         while !unfinished.is_empty() {
+            let began = Instant::now();
             unclean = self.empty(&unclean).await?;
             if unclean.is_empty() {
                 let text = format!("the plan's redelivery to pass ({:?})", self.redelivery);
@@ -279,8 +290,10 @@ impl<'a> Drain<'a> {
             }
             if (unfinished.len(), unclean.len()) < fewest {
                 (fewest, last_fewer) = ((unfinished.len(), unclean.len()), Instant::now());
-            } else if self.limit.has_run_out(self.deliveries.last_progress().max(last_fewer), Instant::now())
-            {
+            }
+            let last_progress = self.deliveries.last_progress().max(last_fewer);
+            futile_sweeps = if last_progress > began { 0 } else { futile_sweeps + 1 };
+            if futile_sweeps >= MIN_FUTILE_SWEEPS && self.limit.has_run_out(last_progress, Instant::now()) {
                 let why = "dequeues kept delivering the same messages, or kept having an unknown outcome";
                 return Err(NotDrained(format!("for {:?}, {why}", self.limit.length)).into());
             }

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use super::sweep::Deliveries;
-use super::{Drain, NotDrained, queues, run};
+use super::{Drain, NotDrained, POLL_INTERVALS, queues, run};
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
 use crate::queues::unacknowledged::Unacknowledged;
@@ -206,14 +206,17 @@ impl Probes {
     }
 
     /// Sends one message for each of `keys`. A queue may have no room for them all, so one that refuses is swept.
+    /// So is one whose fillers take long to send, since it may deliver only meanwhile.
     async fn enqueue(&mut self, drain: &mut Drain<'_>, role: Role, keys: Vec<Key>) -> anyhow::Result<()> {
         let is_unowed = (self.kind, role) == (Kind::LastMarker, Role::Filler);
         let intent = if is_unowed { Intent::EnqueueUnowed } else { Intent::Enqueue };
         let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit.length);
+        let mut turn = POLL_INTERVALS.1;
         loop {
             let ((accepted, in_doubt), since) = (Default::default(), Instant::now());
+            let until = (role == Role::Filler).then_some(since + turn);
             let mut source =
-                Enqueues { intent, to_send, in_flight: 0, accepted, in_doubt, since, patience: limit };
+                Enqueues { intent, to_send, in_flight: 0, accepted, in_doubt, since, patience: limit, until };
             run(drain.worker_pool, &mut source, drain.resumed.as_ref()).await?;
             for &(key, value) in &source.accepted {
                 self.expect(key, role, value, &mut drain.deliveries);
@@ -236,7 +239,10 @@ impl Probes {
                 return Err(NotDrained(format!("{key} did not accept a new message within {limit:?}")).into());
             }
             let refusing = Vec::from_iter(FxHashSet::from_iter(to_send.iter().copied()));
+            let began = Instant::now();
             drain.sweep(&refusing, format!("{} to accept a {}", queues(&refusing), self.kind)).await?;
+            // The sweeps of thousands of queues must not take most of the time.
+            turn = turn.max(2 * began.elapsed());
         }
     }
 
@@ -268,6 +274,8 @@ struct Enqueues {
     since: Instant,
     /// How long after that it gives up.
     patience: Duration,
+    /// When it stops even if messages are being accepted.
+    until: Option<Instant>,
 }
 
 impl Source for Enqueues {
@@ -294,6 +302,7 @@ impl Source for Enqueues {
     }
 
     fn is_over(&self, now: Instant) -> bool {
-        (self.to_send.is_empty() && self.in_flight == 0) || now - self.since > self.patience
+        let is_turn_over = self.until.is_some_and(|until| now > until);
+        (self.to_send.is_empty() && self.in_flight == 0) || now - self.since > self.patience || is_turn_over
     }
 }

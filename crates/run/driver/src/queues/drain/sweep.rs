@@ -210,8 +210,10 @@ impl<'a> Sweep<'a> {
 impl Source for Sweep<'_> {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let (key, permit) = self.to_ask.send(|key, node| {
-            let permit = lanes.only(node, key, Intent::Dequeue, now);
-            permit.map(|permit| (key, permit)).ok_or_else(|| self.queues[&key].has_failed)
+            let permit = lanes.unless_failing(node, key, Intent::Dequeue, now);
+            permit
+                .map(|permit| (key, permit))
+                .ok_or_else(|| self.queues[&key].has_failed || self.unclean.contains(&key))
         })?;
         Some(Job {
             key,
@@ -222,6 +224,10 @@ impl Source for Sweep<'_> {
             chases: false,
             can_wait: false,
         })
+    }
+
+    fn depth(&self, node: NodeId) -> usize {
+        self.to_ask.depth(node)
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
@@ -251,7 +257,11 @@ impl Source for Sweep<'_> {
             queue.next_nodes.push_back(std::mem::replace(&mut node, next));
         }
         // An audit queue may need thousands of dequeues, one after another, so none may wait behind all the other queues.
-        self.to_ask.push(key, node, queue.has_failed || self.deliveries.serial.contains(&key.0));
+        // Nor may a retry wait behind thousands of audit queues, since the store's limit runs from its failure.
+        match !queue.has_failed && self.deliveries.serial.contains(&key.0) {
+            true => self.to_ask.push_front(key, node),
+            false => self.to_ask.push(key, node, queue.has_failed),
+        }
         if *answer != Answer::Failed {
             self.unclean.insert(key);
         }

@@ -10,17 +10,20 @@ use history::{NodeId, Reply};
 use record::Answer;
 
 use crate::backlog::Backlog;
+use crate::engine::final_timeouts::REQUESTS_A_TIMEOUT;
 
 const MIN_WINDOW: usize = 2;
-/// An answer of "empty" may cost the store far less than the deliveries that follow it, so only those open a window further.
-const MAX_WINDOW_BY_EMPTY_ANSWERS: usize = 8;
 /// An answer is slow once it has used one part in so many of the time that the quickest answer left of the timeout. A window can
 /// double before its delay shows, which still leaves a third.
 const SLACK_DIVISOR: u32 = 3;
 
 /// What is kept from one sweep to the next.
 pub struct Windows {
+    /// The shortest that a request gets.
     timeout: Duration,
+    /// An answer of "empty" may cost the store far less than the deliveries that follow it. So those open a window only as far
+    /// as the timeout can grow with it.
+    max_by_empty_answers: usize,
     /// By node.
     windows: Vec<Window>,
     /// The node whose turn is next.
@@ -36,8 +39,9 @@ struct Window {
 }
 
 impl Windows {
-    pub fn new(timeout: Duration) -> Windows {
-        Windows { timeout, windows: Vec::new(), turn: 0 }
+    pub fn new((timeout, longest): (Duration, Duration)) -> Windows {
+        let max_by_empty_answers = (REQUESTS_A_TIMEOUT as f64 * longest.div_duration_f64(timeout)) as usize;
+        Windows { timeout, max_by_empty_answers, windows: Vec::new(), turn: 0 }
     }
 
     /// Forgets the requests of a sweep that gave up.
@@ -50,6 +54,17 @@ impl Windows {
         let new = || Window { size: MIN_WINDOW, in_flight: 0, quickest, to_ask: Backlog::from_iter([]) };
         self.windows.resize_with(count, new);
         self.windows[usize::from(node.0)].to_ask.push(key, is_retry);
+    }
+
+    /// For a `node` that has just answered. Only its retries may go first.
+    pub fn push_front(&mut self, key: Key, node: NodeId) {
+        self.windows[usize::from(node.0)].to_ask.push_front(key);
+    }
+
+    /// How many requests the `node` may come to hold at once.
+    pub fn depth(&self, node: NodeId) -> usize {
+        let window = &self.windows[usize::from(node.0)];
+        window.size.min(window.in_flight + window.to_ask.len())
     }
 
     /// Offers `grant` the next request of each node that has room, until it takes one. It gives back any other with whether
@@ -82,7 +97,7 @@ impl Windows {
         if is_ok {
             *quickest = took.min(*quickest);
         }
-        let may_grow = is_delivery || is_ok && window.size < MAX_WINDOW_BY_EMPTY_ANSWERS;
+        let may_grow = is_delivery || is_ok && window.size < self.max_by_empty_answers;
         if took >= *quickest + (self.timeout - *quickest) / SLACK_DIVISOR {
             window.size = MIN_WINDOW.max(window.size - 1);
         } else if may_grow && 2 * window.in_flight > window.size {
@@ -123,9 +138,10 @@ mod tests {
 
     #[test]
     fn only_deliveries_open_a_window_wide_and_a_long_poll_does_not_close_it() {
-        let (mut windows, millis) = (Windows::new(Duration::from_secs(1)), Duration::from_millis);
+        let (mut windows, millis) =
+            (Windows::new((Duration::from_secs(1), Duration::from_secs(1))), Duration::from_millis);
         let [empty, delivery] = [None, Some(1.into())].map(|value| Answer::Ok(Reply::Saw(value)));
-        assert_eq!(window_after(&mut windows, millis(400), &empty), MAX_WINDOW_BY_EMPTY_ANSWERS);
+        assert_eq!(window_after(&mut windows, millis(400), &empty), REQUESTS_A_TIMEOUT);
         assert!(window_after(&mut windows, millis(1), &delivery) >= 100);
         assert!(window_after(&mut windows, millis(400), &empty) >= 100);
         assert_eq!(window_after(&mut windows, millis(400), &delivery), MIN_WINDOW);
