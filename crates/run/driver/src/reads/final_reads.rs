@@ -19,16 +19,14 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::window::Window;
 use crate::availability::limit_clock::LimitClock;
+use crate::engine::final_timeouts::shortest_final_timeout;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::{Lanes, Permit};
 
 /// How many retries that no node can take are passed over before the rest wait for the next turn.
 const LOOK_AHEAD: usize = 64;
-/// However overloaded a node is, it may have so many reads in flight.
-const MIN_WINDOW: f64 = 2.0;
-/// What each answer adds to the window. It is quicker than TCP's, so that a store which ignores a few requests is not slowed.
-const WINDOW_GROWTH: f64 = 0.25;
 /// A burst takes up to one in so many of the driver's workers.
 const BURST_DIVISOR: usize = 4;
 /// A node that holds one in so many of them gets more only if no other can take one.
@@ -74,14 +72,11 @@ struct Burst {
     left: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone)]
 struct Node {
     /// How many of its keys it has not answered for.
     owed: usize,
-    in_flight: usize,
-    /// Limits the reads in flight, as TCP's congestion window does. A node goes on serving the reads that have timed out, so
-    /// an overloaded one would otherwise never answer another in time. `None` until a read has had no answer.
-    window: Option<f64>,
+    window: Window,
     has_answered: bool,
     /// When it was first asked since the last answer that [counts](FinalReads::answered) for it.
     unanswered_since: Option<Instant>,
@@ -89,16 +84,11 @@ struct Node {
 
 impl Node {
     fn has_room(&self) -> bool {
-        self.in_flight < self.owed && self.window.is_none_or(|size| (self.in_flight as f64) < size)
+        self.window.in_flight() < self.owed && self.window.has_room()
     }
 
-    fn settle(&mut self, answer: &Answer) {
-        self.window = match answer {
-            Answer::Ok(_) => self.window.map(|size| size + WINDOW_GROWTH),
-            Answer::Unknown => Some(MIN_WINDOW.max(self.window.unwrap_or(self.in_flight as f64) / 2.0)),
-            Answer::Failed => self.window,
-        };
-        self.in_flight -= 1;
+    fn settle(&mut self, took: Duration, answer: &Answer) {
+        self.window.settle(took, answer);
         if let Answer::Ok(_) = answer {
             (self.owed, self.has_answered) = (self.owed - 1, true);
         }
@@ -120,10 +110,15 @@ impl FinalReads {
         keys.into_iter()
             .map(Key)
             .for_each(|key| by_shard.entry(lanes.shard_of(key)).or_default().push_back(key));
+        let workers = plan.workload.workers.div_ceil(plan.role_counts().drivers) as usize;
+        let window = Window::new(workers, shortest_final_timeout(plan));
+        let unasked_node = Node { owed: 0, window, has_answered: false, unanswered_since: None };
         let (mut nodes, mut waiting) = (BTreeMap::<NodeId, Node>::new(), BTreeMap::new());
         for (shard, keys) in by_shard {
             let unasked = Vec::from_iter(BTreeSet::from_iter(lanes.replicas_of(shard).iter().copied()));
-            unasked.iter().for_each(|&node| nodes.entry(node).or_default().owed += keys.len());
+            unasked
+                .iter()
+                .for_each(|&node| nodes.entry(node).or_insert(unasked_node.clone()).owed += keys.len());
             let needed = if serves == Serves::All { unasked.len() } else { 1 };
             waiting.insert(Stage { needed, shard, unasked }, keys);
         }
@@ -136,7 +131,7 @@ impl FinalReads {
             burst: None,
             nodes,
             silent,
-            workers: plan.workload.workers.div_ceil(plan.role_counts().drivers) as usize,
+            workers,
             serves,
             timeout,
             limit_clock,
@@ -214,7 +209,7 @@ impl FinalReads {
     fn begin_burst(&self, lanes: &mut Lanes, now: Instant) -> Option<(Burst, Permit)> {
         let (share, left) = (self.workers.div_ceil(SHARE_DIVISOR), self.workers.div_ceil(BURST_DIVISOR));
         let mut nodes = Vec::from_iter(self.nodes.iter().filter(|(_, node)| node.has_room()));
-        nodes.sort_by_key(|(_, node)| (node.in_flight >= share, Reverse(node.owed)));
+        nodes.sort_by_key(|(_, node)| (node.window.in_flight() >= share, Reverse(node.owed)));
         nodes.into_iter().find_map(|(&node, _)| {
             let mut stages = self.waiting.iter().filter(|(stage, _)| stage.unasked.contains(&node));
             stages.find_map(|(stage, keys)| {
@@ -243,20 +238,20 @@ impl Source for FinalReads {
         }?;
         let node = self.node(permit.lane.node);
         node.unanswered_since.get_or_insert(now);
-        node.in_flight += 1;
+        node.window.send();
         let (key, intent, is_final) = (reading.key, self.intent, reading.stage.needed == 1);
         self.in_flight.insert(key, reading);
         Some(Job { key, intent, permit, is_final, at_home: false, chases: false, can_wait: false })
     }
 
     fn depth(&self, node: NodeId) -> usize {
-        self.nodes[&node].in_flight
+        self.nodes[&node].window.in_flight()
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
         let node = job.permit.lane.node;
         let mut reading = self.in_flight.remove(&job.key).expect("a key has one read in flight");
-        self.node(node).settle(answer);
+        self.node(node).settle(now - job.permit.granted, answer);
         reading.stage.unasked.retain(|&other| other != node);
         if let Answer::Ok(_) = answer {
             reading.stage.needed -= 1;

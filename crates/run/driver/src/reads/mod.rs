@@ -5,3 +5,4 @@ pub mod rereads;
 pub mod saved_keys;
 pub mod settling;
 pub mod watchlist;
+mod window;

@@ -1,7 +1,7 @@
 //! Limits a drain's dequeues in flight at each node, so that the drain's own load makes none of them time out.
 //!
 //! Each unknown dequeue can explain a lost message, so a timeout is too late a sign of overload. A window starts small, and
-//! follows the delay: it grows with each quick answer, and shrinks with each slow one.
+//! follows the delay: it grows with each quick answer, and shrinks with each slow one or failure.
 
 use std::time::Duration;
 
@@ -98,7 +98,7 @@ impl Windows {
             *quickest = took.min(*quickest);
         }
         let may_grow = is_delivery || is_ok && window.size < self.max_by_empty_answers;
-        if took >= *quickest + (self.timeout - *quickest) / SLACK_DIVISOR {
+        if !is_ok || took >= *quickest + (self.timeout - *quickest) / SLACK_DIVISOR {
             window.size = MIN_WINDOW.max(window.size - 1);
         } else if may_grow && 2 * window.in_flight > window.size {
             // A window that is mostly unused has not been tried.
