@@ -11,6 +11,6 @@ Status: fixed.
 | Y-508 | Cheap answers of "empty" opened a window wide. The deliveries that followed timed out, and excused a loss | Such answers open a window only to 8 | `only_deliveries_open_a_window_wide_and_a_long_poll_does_not_close_it` |
 | Y-507 | A long poll of 0.4 s was taken for overload, and tripled the drain's time | An answer is compared with the quickest of its own kind | The same |
 
-**A wrong step.** The fillers for Y-505 first doubled as the others do. A queue that delivers in bursts then had thousands in front of its markers, and was `invalid`. They no longer double, and the delivery of an earlier step's fillers counts as progress (`a_filler_is_progress_only_once_no_more_of_its_kind_can_follow`, and the cheat `obligations/control-bursts`). The first of those does not check that the drain closes its fillers. Shorter bursts are [still missed](Y-702-drain-misses-short-bursts.md).
+**A wrong step.** The fillers for Y-505 first doubled as the others do. A queue that delivers in bursts then had thousands in front of its markers, and was `invalid`. They no longer double, and the delivery of an earlier step's fillers counts as progress (`a_filler_is_progress_only_once_no_more_of_its_kind_can_follow`, and the cheat `obligations/control-bursts`). The first of those does not check that the drain closes its fillers. Shorter bursts were [missed too](Y-702-drain-misses-short-bursts.md).
 
 **Limit.** A store that can't make 8 deliveries for each of a driver's nodes within the timeout still gets some unknown dequeues.
