@@ -24,6 +24,8 @@ const UNLIMITED_RATE_PER_WORKER: u32 = 100;
 const MAX_AHEAD: u32 = 100_000;
 /// A driver with fewer workers queues no job. A few requests that hang could hold them all, and every queued job with them.
 const MIN_WORKERS_TO_QUEUE: u32 = 128;
+/// A larger one queues at most the jobs that are due in so many commit intervals.
+pub(crate) const MAX_QUEUED_COMMITS: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
@@ -58,8 +60,8 @@ impl Settings {
         Settings::max_ahead(plan) + Settings::max_queued(plan) + u32::from(bands) * NUMBERS_A_BAND
     }
 
-    /// How many more jobs than it has workers a driver may have on the [short path](crate::engine::starts): those that are
-    /// due in two commit intervals. A probe of an objective must leave on time, so it never has a queue before it.
+    /// The most that a driver's [`QueueLimit`](crate::engine::starts::QueueLimit) can be. A probe of an objective must leave
+    /// on time, so it never has a queue before it.
     pub(crate) fn max_queued(plan: &Plan) -> u32 {
         let workers = plan.workload.workers / plan.role_counts().drivers;
         let Objectives { latency, recovery, .. } = plan.store.objectives;
@@ -67,9 +69,9 @@ impl Settings {
         if workers < MIN_WORKERS_TO_QUEUE || has_probes || plan.workload.model.group().is_some() {
             return 0;
         }
-        Settings::due_within(2 * plan.commit_interval(), plan)
+        Settings::due_within(MAX_QUEUED_COMMITS * plan.commit_interval(), plan)
             .div_ceil(plan.role_counts().drivers)
-            .min(workers)
+            .min(2 * workers)
     }
 
     /// How many starts one driver may have recorded ahead. The spare room lets it catch up after a stall.

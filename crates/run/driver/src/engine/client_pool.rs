@@ -28,7 +28,7 @@ pub struct Pool {
     workers: usize,
     min_idle: usize,
     keeps_idle: bool,
-    /// How many workers are using a client of each node, or are connecting to it.
+    /// How many jobs have a client of each node, or are connecting to it.
     in_use: FxHashMap<NodeId, usize>,
 }
 
@@ -60,6 +60,10 @@ impl Pool {
         })?;
         self.room += 1;
         Some(client)
+    }
+
+    pub fn in_use(&self, node: NodeId) -> usize {
+        self.in_use.get(&node).copied().unwrap_or(0)
     }
 
     pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {

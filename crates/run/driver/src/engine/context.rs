@@ -1,7 +1,7 @@
 //! What all the calls of one driver share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use adapters::{Adapter, AdapterFailure, Client, Failure, Received};
@@ -73,8 +73,6 @@ pub struct WorkerContext {
     pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
-    /// How many of the operations in flight are waiting for the record.
-    pub flushing: AtomicUsize,
     pub saturation: Saturation,
     pub adapter_delay: AdapterDelay,
     /// This driver's entry in the latest [`Shares`](crate::Shares).

@@ -1,7 +1,7 @@
 //! The jobs whose starts have been written to the record, and whose requests have not been sent. It does no I/O.
 //!
 //! No job leaves before its start is durable. On the *short path* a job hurries the next commit, and takes a worker as soon as
-//! that is done. A large driver chooses [a few more](crate::Settings::max_queued) such jobs than it has idle workers, since
+//! that is done. A large driver chooses [a few more](QueueLimit) such jobs than it has idle workers, since
 //! others will be free by then.
 //!
 //! A job that [can wait](Job::can_wait) is instead *recorded ahead*: it leaves a fixed lead after it was chosen, so
@@ -17,9 +17,12 @@ use tokio::time::Instant;
 
 use crate::engine::job::Job;
 use crate::engine::lanes::Permit;
+use crate::settings::MAX_QUEUED_COMMITS;
 
 /// How long after it was due a job may wait for a silent node, or for a worker once the load has ended.
 const MAX_DELAY: Duration = Duration::from_millis(250);
+/// A slow commit is forgotten over about so many later ones.
+const REMEMBERED_COMMITS: u32 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Started {
@@ -27,6 +30,36 @@ pub struct Started {
     pub id: OpId,
     /// The start is durable once the frames before this one are.
     pub end: FrameNo,
+}
+
+/// How many more jobs than it has idle workers a driver may have on the short path.
+///
+/// With too few, workers idle whenever a commit is slow. With too many, a driver whose workers are all in use sends each probe
+/// and reread late. So they are the jobs that are due during the longest recent wait for the record, and one tick.
+pub struct QueueLimit {
+    /// The jobs that are due in [`MAX_QUEUED_COMMITS`].
+    max: usize,
+    commit_interval: Duration,
+    recent_wait: Duration,
+    jobs: usize,
+}
+
+impl QueueLimit {
+    pub fn new(max: usize, commit_interval: Duration) -> QueueLimit {
+        QueueLimit { max, commit_interval, recent_wait: Duration::ZERO, jobs: max / 2 }
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.jobs
+    }
+
+    /// Call it for each commit, with how long that was awaited.
+    pub fn note_commit(&mut self, wait: Duration) {
+        let longest = self.commit_interval * MAX_QUEUED_COMMITS;
+        self.recent_wait = wait.min(longest).max(self.recent_wait - self.recent_wait / REMEMBERED_COMMITS);
+        let share = (self.recent_wait + self.commit_interval / 2).div_duration_f64(longest);
+        self.jobs = ((self.max as f64 * share) as usize).clamp(self.max / 2, self.max);
+    }
 }
 
 pub struct Ahead {
@@ -132,6 +165,18 @@ mod tests {
 
     fn numbers(jobs: impl IntoIterator<Item = Started>) -> Vec<i64> {
         jobs.into_iter().map(|started| started.id.worker).collect()
+    }
+
+    #[test]
+    fn the_queue_grows_at_once_after_a_slow_commit_and_shrinks_again_after_many_quick_ones() {
+        // 10 jobs are due each millisecond.
+        let mut limit = QueueLimit::new(800, MS * 20);
+        let mut after = |commits, wait| {
+            (0..commits).for_each(|_| limit.note_commit(wait));
+            limit.jobs()
+        };
+        assert_eq!([after(10, MS * 22), after(1, MS * 50), after(1, MS * 9000)], [400, 600, 800]);
+        assert_eq!([after(1, MS * 22), after(100, MS * 22)], [800, 400]);
     }
 
     #[test]

@@ -1,11 +1,10 @@
 //! One job of the worker pool, as a [call](super::call): its payloads, what its response means, and its acknowledgement.
 //!
-//! An at-least-once delivery is acknowledged only once it is on disk. A FIFO queue's is acknowledged first, since only that
-//! takes the message for good.
+//! An at-least-once delivery is acknowledged only once it is on disk, so that is a second assignment, and no worker waits for
+//! it. A FIFO queue's is acknowledged first, since only that takes the message for good.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use adapters::{Client, Failure, Key, LateReply, Request, Response};
@@ -52,6 +51,9 @@ pub struct Assignment {
     /// See [`Source::can_repeat_write`](super::job::Source::can_repeat_write).
     pub is_repeatable_write: bool,
     pub timeout: Duration,
+    /// If set, the job is a dequeue that had this answer, and only has to acknowledge it. The frames before `started.end` then
+    /// include that answer.
+    pub delivered: Option<(Answer, Box<dyn Client>)>,
 }
 
 /// The outcome of a job.
@@ -64,24 +66,32 @@ pub struct Report {
     pub error_text: Option<String>,
     /// The client, if it can be reused.
     pub client: Option<Box<dyn Client>>,
+    /// Whether the answer is a delivery, which that client is to acknowledge once the answer is durable.
+    pub awaits_acknowledgement: bool,
 }
 
 impl Assignment {
-    /// Call it only once the start is durable. Fails only if the record does, and then the driver must stop.
+    /// Call it only once the frames before `started.end` are durable.
     pub async fn carry_out(
         self,
         mut worker: Worker,
         context: &Arc<WorkerContext>,
         writer: &Writer,
         lent: Option<Box<dyn Client>>,
-    ) -> anyhow::Result<Report> {
+    ) -> Report {
         let Assignment {
             started: Started { job, id, .. },
             write_answered,
             abandonment,
             is_repeatable_write,
             timeout,
+            delivered,
         } = self;
+        if let Some((answer, mut client)) = delivered {
+            let error_text = Box::pin(context.acknowledge(&mut *client)).await.err();
+            let client = error_text.is_none().then_some(client);
+            return Report { worker, job, id, answer, error_text, client, awaits_acknowledgement: false };
+        }
         worker.prepare_payloads(context.payloads, job.intent, id);
         if !job.is_final {
             context.waits.lock().note_sent_call(job.subject(), job.permit.granted, || job.intent.call(id));
@@ -108,16 +118,18 @@ impl Assignment {
         let mut request =
             JobRequest { context, worker: &worker, job: &job, id, awaits_acknowledgement: false };
         let decoder = JobDecoder { key: job.key, intent: job.intent, written };
-        let Ended { answer, error_text, client, .. } =
+        let Ended { answer, error_text, mut client, .. } =
             call.carry_out(context, writer, &mut request, decoder).await;
 
         let awaits_acknowledgement = request.awaits_acknowledgement;
         worker.free_large_buffers();
-        let mut report = Report { worker, job, id, answer, error_text, client };
-        if awaits_acknowledgement {
-            Box::pin(context.acknowledge(writer, &mut report)).await?;
+        if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = answer
+            && awaits_acknowledgement
+        {
+            // The client is dropped, like that of a dequeue which timed out.
+            client.take_if(|_| context.unacknowledged.claim(job.key, value));
         }
-        Ok(report)
+        Report { worker, job, id, answer, error_text, client, awaits_acknowledgement }
     }
 }
 
@@ -251,29 +263,15 @@ impl WorkerContext {
     }
 
     /// The store may forget a message only once the record is sure to remember its delivery.
-    async fn acknowledge(&self, writer: &Writer, report: &mut Report) -> anyhow::Result<()> {
-        let Some(mut client) = report.client.take() else { return Ok(()) };
-        if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = report.answer
-            && self.unacknowledged.claim(report.job.key, value)
-        {
-            // The client is dropped, like that of a dequeue which timed out.
-            return Ok(());
-        }
-        self.flushing.fetch_add(1, Ordering::Relaxed);
-        writer.clone().flush().await?;
-        self.flushing.fetch_sub(1, Ordering::Relaxed);
-        match timeout(self.timeout, client.acknowledge()).await {
-            Ok(Ok(())) => report.client = Some(client),
-            Ok(Err(error)) => {
-                let why = format!("acknowledging: {error:#}");
-                if let Some(Failure::Unreadable(_)) = error.downcast_ref() {
-                    self.replies.note_lost_reply(why.clone());
-                }
-                report.error_text = Some(why);
+    async fn acknowledge(&self, client: &mut dyn Client) -> Result<(), String> {
+        let ended = timeout(self.timeout, client.acknowledge()).await;
+        ended.map_err(|_elapsed| "acknowledging: timed out")?.map_err(|error| {
+            let why = format!("acknowledging: {error:#}");
+            if let Some(Failure::Unreadable(_)) = error.downcast_ref() {
+                self.replies.note_lost_reply(why.clone());
             }
-            Err(_elapsed) => report.error_text = Some("acknowledging: timed out".into()),
-        }
-        Ok(())
+            why
+        })
     }
 
     /// Holds back a chasing read or a probe.

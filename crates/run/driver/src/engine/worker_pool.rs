@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
-use adapters::{Adapter, Key, Shard};
+use adapters::{Adapter, Client, Key, Shard};
 use anyhow::anyhow;
 use history::OpId;
 use record::{Answer, FrameNo, Start};
@@ -31,7 +31,7 @@ use crate::engine::context::WorkerContext;
 use crate::engine::in_flight::InFlight;
 use crate::engine::job::{Intent, Job, Source};
 use crate::engine::lanes::Lanes;
-use crate::engine::starts::{Ahead, Started};
+use crate::engine::starts::{Ahead, QueueLimit, Started};
 use crate::engine::worker::{Assignment, Report, Worker, WriteAnswered};
 use crate::progress::Scoreboard;
 use crate::queues::unacknowledged::Unacknowledged;
@@ -64,11 +64,12 @@ pub struct WorkerPool {
     rotates_numbers: bool,
     workers: usize,
     idle: Vec<Worker>,
-    /// See [`Settings::max_queued`].
-    max_queued: usize,
+    queue_limit: QueueLimit,
     ahead: Ahead,
     /// The jobs on the short path that wait for their commit, or for workers, the oldest first.
     committing: VecDeque<Assignment>,
+    /// The same for deliveries that are to be acknowledged. They go first, since each holds a client.
+    acknowledging: VecDeque<Assignment>,
     /// The jobs that have a durable start and an idle worker, grouped by node.
     sendable: VecDeque<Assignment>,
     /// A job that found no worker tries again only at a commit or a tick. Sent as each reply came, each would need a packet.
@@ -103,9 +104,10 @@ impl WorkerPool {
             rotates_numbers: Payloads::of(&plan.workload).bands() > 0,
             workers,
             idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
-            max_queued: Settings::max_queued(plan) as usize,
+            queue_limit: QueueLimit::new(Settings::max_queued(plan) as usize, plan.commit_interval()),
             ahead: Ahead::new(lead, max_ahead, Instant::now()),
             committing: VecDeque::new(),
+            acknowledging: VecDeque::new(),
             sendable: VecDeque::new(),
             may_release: false,
             final_timeout: (plan.tester.final_reads_timeout / FINAL_TIMEOUT.0)
@@ -193,16 +195,17 @@ impl WorkerPool {
                     self.record_starts(source, now)?;
                 }
                 self.release_durable(source, now);
-                for assignment in self.sendable.drain(..self.sendable.len().min(SENDS_A_TURN)) {
+                for assignment in self.sendable.drain(..self.next_turn()) {
                     let worker = self.idle.pop().expect("a worker is idle");
-                    let client = self.pool.take(assignment.started.job.permit.lane);
+                    let lane = assignment.started.job.permit.lane;
+                    let client = assignment.delivered.is_none().then(|| self.pool.take(lane)).flatten();
                     in_flight.push(
                         now + assignment.timeout,
                         assignment.carry_out(worker, &context, &writer, client),
                     );
                 }
             }
-            let at_the_store = in_flight.len() - context.flushing.load(Ordering::Relaxed);
+            let at_the_store = in_flight.len();
             context.awaiting_store.set(at_the_store + self.ahead.held());
 
             // ReplyLog wake the driver thousands of times a second, each time with cold caches. So while every job is waiting for
@@ -211,26 +214,29 @@ impl WorkerPool {
             let answered = poll_fn(|task| {
                 let earlier = reports.len();
                 if catch_unwind(AssertUnwindSafe(|| in_flight.advance(task, &mut reports))).is_err() {
-                    reports.push(Err(anyhow!("an operation has panicked")));
+                    return Poll::Ready(Err(anyhow!("an operation has panicked")));
                 }
-                for Report { job, .. } in reports[earlier..].iter().flatten() {
+                for Report { job, .. } in &reports[earlier..] {
                     if job.chases || !job.intent.observes() {
                         self.chased_writes.remove(&job.key);
                     }
                 }
-                if is_lazy || reports.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+                if is_lazy || reports.is_empty() { Poll::Pending } else { Poll::Ready(Ok(())) }
             });
             let mut has_ticked = false;
             tokio::select! {
                 biased;
                 _ = ticks.tick() => has_ticked = true,
-                durable = self.writer.acknowledged(self.durable.next()) => (self.durable, self.may_release) = (durable?, true),
-                () = answered => {}
+                durable = self.writer.acknowledged(self.durable.next()) => self.note_commit(durable?),
+                answered = answered => answered?,
                 () = yield_now(), if can_send && !self.sendable.is_empty() => {}
             }
             now = Instant::now();
-            for report in reports.drain(..) {
-                self.settle(source, report?, now);
+            for mut report in reports.drain(..) {
+                match report.client.take_if(|_| report.awaits_acknowledgement) {
+                    Some(client) => self.queue_acknowledgement(source, report, client)?,
+                    None => self.settle(source, report, now),
+                }
             }
             if has_ticked {
                 surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
@@ -240,6 +246,18 @@ impl WorkerPool {
                 self.tick(source, now);
             }
         }
+    }
+
+    /// How many of the sendable jobs to send now. A turn ends between two nodes if it can, so that each gets one packet.
+    fn next_turn(&self) -> usize {
+        let node = |index: usize| self.sendable.get(index).map(|it| it.started.job.permit.lane.node);
+        let longest = self.sendable.len().min(SENDS_A_TURN);
+        (1..=longest).rev().find(|&end| node(end - 1) != node(end)).unwrap_or(longest)
+    }
+
+    fn note_commit(&mut self, durable: FrameNo) {
+        (self.durable, self.may_release) = (durable, true);
+        self.queue_limit.note_commit(self.writer.last_wait());
     }
 
     fn tick(&mut self, source: &mut impl Source, now: Instant) {
@@ -269,7 +287,7 @@ impl WorkerPool {
     /// A run's large drivers commit, and so send, at the same instants. The store then syncs once for all of their requests.
     fn align_commits(&self) {
         let WorkerContext { follower, commit_interval, .. } = &*self.worker_context;
-        if self.max_queued > 0 && follower.is_fresh() {
+        if self.queue_limit.jobs() > 0 && follower.is_fresh() {
             let phase = follower.now().middle().0.rem_euclid(commit_interval.as_nanos() as i64);
             self.writer.align(Instant::now() - Duration::from_nanos(phase as u64) - *commit_interval);
         }
@@ -277,12 +295,12 @@ impl WorkerPool {
 
     /// The jobs that need a worker as soon as their starts are durable.
     fn assigned(&self) -> usize {
-        self.committing.len() + self.sendable.len()
+        self.committing.len() + self.acknowledging.len() + self.sendable.len()
     }
 
     /// The source may give either kind of job, so there must be room for both.
     fn record_starts(&mut self, source: &mut impl Source, now: Instant) -> anyhow::Result<()> {
-        while self.assigned() < self.idle.len() + self.max_queued
+        while self.assigned() < self.idle.len() + self.queue_limit.jobs()
             && !self.ahead.is_full()
             && (self.idle.len() == self.workers && self.assigned() == 0
                 || !self.worker_context.adapter_delay.is_measuring())
@@ -305,6 +323,7 @@ impl WorkerPool {
                 self.lanes.put_off(permit);
                 self.ahead.push(Started { job, id, end });
             } else {
+                self.lanes.queue(permit);
                 let assignment = self.assign(Started { job, id, end }, source);
                 self.committing.push_back(assignment);
             }
@@ -317,9 +336,9 @@ impl WorkerPool {
         let earlier = self.sendable.len();
         if std::mem::take(&mut self.may_release) {
             while self.sendable.len() < self.idle.len()
-                && let Some(assignment) =
-                    self.committing.pop_front_if(|next| next.started.end <= self.durable)
+                && let Some(assignment) = self.next_durable()
             {
+                self.lanes.depart(assignment.started.job.permit, now);
                 self.sendable.push_back(assignment);
             }
         }
@@ -337,6 +356,16 @@ impl WorkerPool {
         }
     }
 
+    /// Deliveries hold clients and no workers, and a node is promised no more clients than there are workers.
+    fn next_durable(&mut self) -> Option<Assignment> {
+        self.acknowledging.pop_front_if(|next| next.started.end <= self.durable).or_else(|| {
+            self.committing.pop_front_if(|Assignment { started: Started { job, end, .. }, .. }| {
+                let clients = self.pool.in_use(job.permit.lane.node) + self.sendable.len();
+                *end <= self.durable && clients < self.workers
+            })
+        })
+    }
+
     fn assign(&mut self, started: Started, source: &impl Source) -> Assignment {
         let longest_hold = self.lanes.max_silence() / 2;
         Assignment {
@@ -345,7 +374,23 @@ impl WorkerPool {
             is_repeatable_write: source.can_repeat_write(&started.job),
             timeout: self.timeout(source.is_final()),
             started,
+            delivered: None,
         }
+    }
+
+    /// The job keeps its permit and its number, and is settled once it has been acknowledged.
+    fn queue_acknowledgement(
+        &mut self,
+        source: &impl Source,
+        Report { worker, job, id, answer, .. }: Report,
+        client: Box<dyn Client>,
+    ) -> anyhow::Result<()> {
+        self.idle.push(worker);
+        self.lanes.queue(job.permit);
+        let started = Started { job: Job { chases: false, ..job }, id, end: self.writer.commit()? };
+        let assignment = Assignment { delivered: Some((answer, client)), ..self.assign(started, source) };
+        self.acknowledging.push_back(assignment);
+        Ok(())
     }
 
     /// What the store owes for a job of the final reads or the drain.

@@ -292,7 +292,6 @@ impl Driver {
             waits: parking_lot::Mutex::new(waits),
             pause: Pause::default(),
             awaiting_store: WaitTime::default(),
-            flushing: Default::default(),
             saturation: Default::default(),
             adapter_delay: AdapterDelay::new(plan),
             share: 1.0.into(),

@@ -16,6 +16,7 @@ mod probes;
 mod rereads;
 mod rig;
 mod settled_reads;
+mod slow_commits;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -94,7 +94,9 @@ impl Rig {
 
     /// With no recorders yet.
     pub async fn of_plan(plan: &Plan, folder: TempDir) -> Rig {
-        let settings = Settings::new(plan, 0, Policy::default());
+        let mut settings = Settings::new(plan, 0, Policy::default());
+        settings.policy.commit_interval =
+            plan.tester.commit_interval.unwrap_or(settings.policy.commit_interval);
         let store = Store::new(settings.target.clone());
         let run = InProcessRun::start(RuntimeTime::default()).unwrap();
         let clock = run.context(RoleKind::Clock, RoleKind::Clock.role(1), folder.path(), &()).await.unwrap();

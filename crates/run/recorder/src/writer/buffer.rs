@@ -42,6 +42,7 @@ struct State {
     closed_at: Option<Time>,
     stopped: Option<Stopped>,
     waits_us: Histogram<u64>,
+    last_wait: Duration,
     totals: Waits,
 }
 
@@ -66,6 +67,7 @@ impl WriteBuffer {
             closed_at: None,
             stopped: None,
             waits_us: Histogram::new_with_max(3_600_000_000, 2).expect("an hour, to two digits, is valid"),
+            last_wait: Duration::ZERO,
             totals: Waits::default(),
         };
         WriteBuffer { state: Mutex::new(state), wake: Notify::new() }
@@ -181,12 +183,13 @@ impl WriteBuffer {
 
     /// Records that a quorum has everything before `end`.
     pub fn acknowledge(&self, end: FrameNo) {
-        let State { frames, totals, waits_us, .. } = &mut *lock(&self.state);
+        let State { frames, totals, waits_us, last_wait, .. } = &mut *lock(&self.state);
         let from = frames.partition_point(|(frame, _)| frame.number < totals.acknowledged.frame);
         for (frame, awaited) in frames.range(from..).take_while(|(frame, _)| frame.number < end) {
             if let Some(awaited) = awaited {
                 let starts = frame.end.issued - totals.acknowledged.issued;
-                waits_us.saturating_record_n(awaited.elapsed().as_micros() as u64, starts);
+                *last_wait = awaited.elapsed();
+                waits_us.saturating_record_n(last_wait.as_micros() as u64, starts);
             }
             totals.acknowledged = frame.end;
             totals.bytes += frame.bytes.len() as u64;
@@ -214,6 +217,10 @@ impl WriteBuffer {
 
     pub fn count_failover(&self) {
         lock(&self.state).totals.failovers += 1;
+    }
+
+    pub fn last_wait(&self) -> Duration {
+        lock(&self.state).last_wait
     }
 
     pub fn waits(&self) -> Waits {

@@ -172,9 +172,14 @@ impl Writer {
         self.buffer.note(|encoder| encoder.event(json));
     }
 
+    /// Asks for a commit of all that has been written so far, and returns how far the stream must be acknowledged for that.
+    pub fn commit(&self) -> Result<FrameNo, Stopped> {
+        Ok(self.buffer.write_awaited(|_| ())?.1)
+    }
+
     /// Returns once all that has been written so far is on a quorum of disks.
     pub async fn flush(&mut self) -> Result<(), Stopped> {
-        let ((), end) = self.buffer.write_awaited(|_| ())?;
+        let end = self.commit()?;
         self.acknowledged(end).await.map(drop)
     }
 
@@ -213,6 +218,11 @@ impl Writer {
         let mut progress = self.progress.clone();
         let stopped = progress.wait_for(|progress| progress.stopped.is_some()).await;
         stopped.ok().and_then(|progress| progress.stopped.clone()).unwrap_or_else(replicator_died)
+    }
+
+    /// For how long the last frame that anyone awaited was awaited.
+    pub fn last_wait(&self) -> Duration {
+        self.buffer.last_wait()
     }
 
     pub fn waits(&self) -> Waits {

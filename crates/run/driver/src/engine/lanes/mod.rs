@@ -125,6 +125,10 @@ pub struct Lanes {
 struct Lane {
     /// When the permits that are still out were granted, the oldest first.
     in_flight: VecDeque<Instant>,
+    /// How many of those are [queued](Lanes::queue) in the driver.
+    queued: usize,
+    /// When a queued request last left while the node owed this lane no answer.
+    owes_since: Instant,
     /// When the last permit was granted or, for a probe, when it was due.
     last_granted: Instant,
     /// When the lane last answered, or was sent a request after being idle.
@@ -140,8 +144,17 @@ struct Lane {
 
 impl Lane {
     fn new(now: Instant) -> Lane {
-        let (in_flight, failing, refuses, is_disrupted, is_hurried) = Default::default();
-        Lane { in_flight, last_granted: now, last_healthy: now, failing, refuses, is_disrupted, is_hurried }
+        Lane {
+            in_flight: VecDeque::new(),
+            queued: 0,
+            owes_since: now,
+            last_granted: now,
+            last_healthy: now,
+            failing: false,
+            refuses: false,
+            is_disrupted: false,
+            is_hurried: false,
+        }
     }
 
     fn is_suspect(&self, now: Instant, max_silence: Duration) -> bool {
@@ -149,7 +162,12 @@ impl Lane {
     }
 
     fn is_silent(&self, now: Instant, max_silence: Duration) -> bool {
-        !self.in_flight.is_empty() && now - self.last_healthy > max_silence
+        // A failing lane is in no doubt, and its queued probes count against their share.
+        let (unsent, since) = match self.failing {
+            true => (0, self.last_healthy),
+            false => (self.queued, self.last_healthy.max(self.owes_since)),
+        };
+        self.in_flight.len() > unsent && now - since > max_silence
     }
 }
 
@@ -377,6 +395,20 @@ impl Lanes {
     /// How many permits are out.
     pub fn in_flight(&self) -> usize {
         self.in_flight_by_node.values().sum::<u32>() as usize
+    }
+
+    /// The permit's request waits for the record or for a worker until it [departs](Self::depart). That time is no silence of
+    /// the node's, or each slow commit would look like a fault, and bring probes and rereads.
+    pub fn queue(&mut self, permit: Permit) {
+        self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept").queued += 1;
+    }
+
+    pub fn depart(&mut self, permit: Permit, now: Instant) {
+        let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
+        if lane.in_flight.len() == lane.queued {
+            lane.owes_since = now;
+        }
+        lane.queued -= 1;
     }
 
     /// Takes back a permit whose request will be sent later, if it can be [renewed](Self::renew) then.
