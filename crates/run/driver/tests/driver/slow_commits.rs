@@ -21,16 +21,18 @@ async fn loaded(commit_interval: &str, latency: Duration, workload: &str) -> Rig
     rig
 }
 
-/// A lane is suspect after 50 ms of silence, which a start's wait and its request together exceed.
+/// A lane is suspect after 50 ms of silence, which a start's wait and its request together exceed. The followers' lanes are
+/// often idle.
 #[tokio::test(start_paused = true)]
 async fn a_node_is_suspected_for_its_own_silence_and_not_for_the_wait_for_the_record() {
-    let rig = loaded("50ms", Duration::from_millis(30), "rate = 2000\ntimeout = '150ms'").await;
+    let workload = "rate = 2000\ntimeout = '150ms'\nleader_share = 0.97";
+    let rig = loaded("40ms", Duration::from_millis(30), workload).await;
     let rereads = async || rig.ask(Poll).await.counts.rereads;
     let before = rereads().await;
     sleep(Duration::from_secs(3)).await;
     assert_eq!(rereads().await, before);
 
-    rig.store.state().frozen = Some(NodeId(1));
+    rig.store.state().frozen = Some(NodeId(0));
     sleep(Duration::from_millis(300)).await;
     rig.store.state().frozen = None;
     rig.load_until(|progress| progress.counts.rereads > before).await;
