@@ -33,6 +33,8 @@ const KEEPALIVE_EVERY: Duration = Duration::from_millis(400);
 /// snapshot.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const BATCH: usize = 256;
+/// Under TCP's initial window of 10 packets, so that no sender waits for an acknowledgement.
+const FRAMES_AN_ACK: usize = 8;
 
 /// Sends `outbox` to `peer` for as long as the node lives.
 pub async fn send(mail: Mail, peer: NodeId, mut outbox: mpsc::Receiver<Message>) {
@@ -122,12 +124,26 @@ pub async fn receive(mut stream: TcpStream, mail: Mail) -> anyhow::Result<()> {
         tracing::error!("a peer has {theirs:?}, and this node {ours:?}; start all with the same options");
         return Ok(());
     }
+    let mut unacknowledged = 0;
     while let Some(frame) = timeout(SILENCE_TIMEOUT, frames.next()).await?.transpose()? {
         if !frame.is_empty() {
             mail.send(mail.layout().me, postcard::from_bytes(&frame)?);
         }
+        unacknowledged += 1;
+        if unacknowledged >= FRAMES_AN_ACK && frames.read_buffer().is_empty() {
+            unacknowledged = 0;
+            acknowledge(frames.get_ref())?;
+        }
     }
     Ok(())
+}
+
+/// Sends the acknowledgement that TCP owes, and delays the next ones until one has waited 40 ms. A one-way link has no
+/// replies to carry them, so Linux would send a packet for each.
+fn acknowledge(stream: &TcpStream) -> std::io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_quickack(true)?;
+    socket.set_tcp_quickack(false)
 }
 
 fn codec() -> LengthDelimitedCodec {

@@ -2,7 +2,8 @@
 //!
 //! Each turn of its loop takes whatever has arrived, proposes the writes as one entry, and syncs once.
 //! What arrives during the sync makes the next batch, so group commit needs no timer. But where syncs
-//! are quick the batches are small, and cost more than their requests. A leader can then be told to linger.
+//! are quick the batches are small, and cost more than their requests. So a busy leader has only one
+//! [round](rounds) in flight, and any can be told to linger.
 //!
 //! Time is counted in ticks, at most one a turn. A replica that has been stalled thus reads its messages
 //! before it concludes that anyone else is dead.
@@ -12,6 +13,7 @@ mod joining;
 mod membership;
 mod peers;
 mod reads;
+mod rounds;
 mod seeded_bugs;
 mod writes;
 
@@ -25,6 +27,7 @@ use raft::{RawNode, StateRole};
 use self::expiry::LeaseTimers;
 use self::peers::Peers;
 use self::reads::Reads;
+use self::rounds::Rounds;
 use self::seeded_bugs::SeededBugs;
 use crate::bug::Bug;
 use crate::command::{Command, Reply, Ticket, Write};
@@ -72,6 +75,7 @@ struct Replica<'a> {
     ticks: u64,
     writes: Vec<(Ticket, Write)>,
     reads: Reads,
+    rounds: Rounds,
     lease_timers: LeaseTimers,
     peers: Peers,
     seeded_bugs: SeededBugs,
@@ -108,6 +112,7 @@ impl<'a> Replica<'a> {
             ticks: 0,
             writes: Vec::new(),
             reads: Reads::default(),
+            rounds: Rounds::default(),
             lease_timers: LeaseTimers::default(),
             peers: Peers::default(),
             seeded_bugs,
@@ -124,16 +129,25 @@ impl<'a> Replica<'a> {
                 next_tick = Instant::now() + TICK;
                 self.tick()?;
             }
-            self.propose_writes()?;
-            self.confirm_leadership();
+            self.begin_round()?;
             if self.node.has_ready() {
                 self.advance()?;
-                self.confirm_leadership();
+                self.begin_round()?;
             }
             if self.leads_in.is_some() && !self.node.has_ready() {
                 std::thread::sleep(self.setup.linger.saturating_sub(began.elapsed()));
             }
         }
+    }
+
+    fn begin_round(&mut self) -> anyhow::Result<()> {
+        let log = &self.node.raft.raft_log;
+        let is_appending = self.leads_in.is_some() && log.committed < log.last_index();
+        if self.rounds.may_begin(is_appending || self.reads.has_round()) {
+            self.propose_writes()?;
+            self.confirm_leadership();
+        }
+        Ok(())
     }
 
     fn receive(&mut self, wait_limit: Duration) -> anyhow::Result<()> {
@@ -145,14 +159,21 @@ impl<'a> Replica<'a> {
         for message in std::iter::once(first).chain(inbox.try_iter()).take(MESSAGES_PER_TURN) {
             match message {
                 ToReplica::Raft(message) => self.step(*message),
-                ToReplica::Request(ticket, Command::Read(read)) => self.take_read(ticket, read),
-                ToReplica::Request(ticket, Command::Write(write)) => self.take_write(ticket, write),
+                ToReplica::Request(ticket, command) => self.take_request(ticket, command),
                 ToReplica::Barrier(nonce) => self.propose_barrier(nonce)?,
                 ToReplica::AskTerm { from, nonce } => self.setup.tell_term(from, nonce, self.node.raft.term),
                 ToReplica::Term { .. } => {}
             }
         }
         Ok(())
+    }
+
+    fn take_request(&mut self, ticket: Ticket, command: Command) {
+        self.rounds.note_request();
+        match command {
+            Command::Read(read) => self.take_read(ticket, read),
+            Command::Write(write) => self.take_write(ticket, write),
+        }
     }
 
     fn tick(&mut self) -> anyhow::Result<()> {
@@ -170,6 +191,7 @@ impl<'a> Replica<'a> {
             self.announce();
         }
         self.ticks += 1;
+        self.rounds.tick();
         self.seeded_bugs.lease.tick();
         Ok(self.node.mut_store().disk.compact(self.applied, &self.state)?)
     }

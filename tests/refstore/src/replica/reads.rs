@@ -35,6 +35,12 @@ struct Round {
     index: Option<u64>,
 }
 
+impl Reads {
+    pub fn has_round(&self) -> bool {
+        self.round.is_some()
+    }
+}
+
 impl Replica<'_> {
     pub(super) fn take_read(&mut self, ticket: Ticket, read: Read) {
         let is_whole = self.awaited_barrier.is_none();
