@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddrV4;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -262,6 +263,18 @@ impl Agent {
         let order = TransferRequest::Read { run: self.run.clone(), path: path.clone() };
         let download = async { self.order(order).await?.receive_file(to, Keep::Durably).await };
         download.await.with_context(|| format!("can't fetch {path} from {}", self.machine.name))
+    }
+
+    /// These bytes of a file of the run's folder on this machine. Fails unless the file has them all.
+    pub async fn read_part(&self, path: &RelativePath, range: Range<u64>) -> anyhow::Result<Vec<u8>> {
+        let wanted = range.end - range.start;
+        let order = TransferRequest::ReadPart { run: self.run.clone(), path: path.clone(), range };
+        let read = async {
+            let bytes = self.order(order).await?.receive_bytes(wanted).await?;
+            anyhow::ensure!(bytes.len() as u64 == wanted, "the file has become shorter");
+            Ok(bytes)
+        };
+        read.await.with_context(|| format!("can't read {path} from {}", self.machine.name))
     }
 
     /// Fails if the machine has no room for an archive of that size. Otherwise says whether it goes to a

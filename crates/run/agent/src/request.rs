@@ -262,6 +262,8 @@ pub struct DiskUse {
     /// The record, the evidence, the logs and the nodes' disks.
     pub run: u64,
     pub record: u64,
+    /// A controller's early copy of the record and the evidence.
+    pub staged: u64,
     pub room: u64,
 }
 
@@ -307,6 +309,7 @@ arguments! {
     ImportShared(u64, bytes::Bytes);
     ListFiles(RelativePath);
     OfferArchive(u64);
+    LinkStaged(RelativePath, Vec<(RelativePath, Hash)>);
     DeleteRun(Team, RunId);
     ListAttempts(Team, RunId);
     ListArchivedFiles(Team, RunId, RelativePath);
@@ -362,6 +365,7 @@ rpc::requests! {
     ImportShared => (), within SLOW;
     ListFiles => Vec<FileInfo>, within CONNECT_TIMEOUT;
     OfferArchive => bool, within CONNECT_TIMEOUT;
+    LinkStaged => Vec<bool>, within SLOW;
     DeleteRun => bool, within SLOW;
     ListAttempts => Vec<RelativePath>, within CONNECT_TIMEOUT;
     ListArchivedFiles => Vec<RelativePath>, within SLOW;

@@ -4,6 +4,7 @@
 
 use std::fs::Permissions;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -60,6 +61,12 @@ pub enum TransferRequest {
         team: Team,
         run: RunId,
         path: RelativePath,
+    },
+    /// As `Read`, for these bytes of the file.
+    ReadPart {
+        run: RunId,
+        path: RelativePath,
+        range: Range<u64>,
     },
 }
 

@@ -41,11 +41,23 @@ const LOGS: &str = "logs";
 impl Run {
     /// Returns the next phase.
     pub(crate) async fn check_and_save(&self) -> Result<Phase> {
+        let (next, is_unarchived) = self.check_and_save_once().await?;
+        // A file that was copied hours ago may have been damaged since, and no keeper takes such a file.
+        if is_unarchived && self.world.drop_damaged_copies().await {
+            self.note_event("checking was restarted: the controller's copy of the record was damaged".into())
+                .await?;
+            return Ok(self.check_and_save_once().await?.0);
+        }
+        Ok(next)
+    }
+
+    /// Returns the next phase, and whether archiving has failed.
+    async fn check_and_save_once(&self) -> Result<(Phase, bool)> {
         let is_on_fleet = self.run_spec.mode == Mode::Fleet;
         if is_on_fleet {
             // A predecessor's archive stands: since then, part of the record may have been lost.
             if self.context.access.team()?.get(&Archived::ALL.key(&self.context.run)).await?.is_some() {
-                return Ok(Phase::Done);
+                return Ok((Phase::Done, false));
             }
             self.store.put(&RESULT_MACHINE, &None).await?;
         }
@@ -53,7 +65,7 @@ impl Run {
         self.check_with_retries().await?;
         if let Some(ended) = self.state().ended {
             if !is_on_fleet || self.await_second_copy(ended).await? {
-                return Ok(Phase::Replacing);
+                return Ok((Phase::Replacing, false));
             }
             // The segment is now the run's last.
             self.check_with_retries().await?;
@@ -63,9 +75,10 @@ impl Run {
             // The verdict does not depend on the archive. A run that is not archived stays on its machines.
             if let Err(error) = self.archive().await {
                 warn!("{error:#}");
+                return Ok((Phase::Done, true));
             }
         }
-        Ok(Phase::Done)
+        Ok((Phase::Done, false))
     }
 
     async fn check_with_retries(&self) -> Result<()> {
@@ -119,7 +132,7 @@ impl Run {
             Some((mut analysis, checkers)) => {
                 let (values, mut has_redeliveries) = (verdict::unrecorded_values(&facts), false);
                 if let Some(manifest) = manifest.as_ref().filter(|_| !values.is_empty()) {
-                    self.gather_record(manifest).await?;
+                    self.gather_record_to_read(manifest).await?;
                     is_gathered = true;
                     let record = blocking(|| Record::open(&self.run_dir.record()))?;
                     analysis.never_sent = blocking(|| analysis::never_sent(&record, values));
@@ -329,10 +342,16 @@ impl Run {
     /// Checks what is left of the record in this process, as `faultline check` would.
     async fn check_alone(&self, manifest: Option<&Manifest>, facts: &Facts) -> Result<Analysis> {
         if let Some(manifest) = manifest {
-            self.gather_record(manifest).await?;
+            self.gather_record_to_read(manifest).await?;
         }
         let (check_config, evidence) = (CheckConfig::after(facts), self.run_dir.evidence());
         Ok(blocking(|| analysis::check_run(&self.run_dir, facts, &check_config, Some(&evidence)))?.1)
+    }
+
+    /// Damage to an early copy would read as a gap, although the recorders have the frames.
+    async fn gather_record_to_read(&self, manifest: &Manifest) -> Result<()> {
+        self.world.drop_damaged_copies().await;
+        self.gather_record(manifest).await
     }
 
     async fn gather_record(&self, manifest: &Manifest) -> Result<()> {
@@ -346,6 +365,15 @@ impl Run {
 
     async fn gather_evidence(&self, checker: &RoleInstance) -> Result<()> {
         let to = self.run_dir.evidence().join(analysis::streaming::evidence_file(checker.slot.index));
+        if self.run_spec.mode == Mode::Fleet {
+            let from = checker.id().folder().join(&live_check::EVIDENCE_FILE.parse()?);
+            let collected =
+                self.world.collect_evidence(&self.machines.agent(&checker.machine)?, &from, &to).await;
+            // A link to this machine's own file needs no room.
+            if collected.is_ok() || checker.machine != self.context.machine {
+                return collected;
+            }
+        }
         self.fetch_role_file(checker, live_check::EVIDENCE_FILE, &to).await
     }
 

@@ -110,7 +110,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_machine_keeps_room_for_its_growth_and_for_the_record_that_it_may_collect() {
-        let used = |run| DiskUse { run, record: 300, room: MIN_FREE_BYTES + 10_000 };
+        let used = |run| DiskUse { run, record: 300, staged: 0, room: MIN_FREE_BYTES + 10_000 };
         let growth = Growth { began: Instant::now(), first: used(1000), latest: used(2000) };
         sleep(Duration::from_secs(10)).await;
         let spare = |duration_s, whole_copy| growth.spare(Duration::from_secs(duration_s), whole_copy);

@@ -23,6 +23,7 @@ mod deadline;
 mod disk_needs;
 mod disk_room;
 mod drain;
+mod early_copy;
 mod early_drain;
 mod evictions;
 mod fail_fast;
@@ -66,11 +67,14 @@ mod unanswered;
 mod unsent_load;
 mod world;
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use coordination::{Key, RoleContext, RoleName};
 use futures::future::LocalBoxFuture;
 use tracing::info;
 
+use self::early_copy::EarlyCopy;
 use self::run::Run;
 use self::supervisor::Supervisor;
 use self::world::{RealWorld, World};
@@ -94,12 +98,15 @@ pub fn serve(context: RoleContext) -> LocalBoxFuture<'static, Result<()>> {
 }
 
 async fn lead_or_stand_by(context: RoleContext) -> Result<()> {
+    let early_copy = Arc::new(EarlyCopy::new(&context));
+    let start_world = |context: &RoleContext, policy| RealWorld::start(context, policy, early_copy.clone());
     tokio::select! {
         biased;
-        ended = serve_in(context.clone(), RealWorld::start) => ended,
+        ended = serve_in(context.clone(), start_world) => ended,
         Err(error) = clock_sync::hand_over_time(&context) => Err(error),
         never = segments::keep_copies(&context) => match never {},
         never = live_check::copy_checkpoints(&context) => match never {},
+        never = Box::pin(early_copy.keep_up()) => match never {},
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use agent::{Agent, RelativePath, Reservation, archive};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use async_trait::async_trait;
 use clock::Bounds;
 use clock_sync::Follower;
@@ -18,6 +18,8 @@ use record::{Listed, Manifest};
 use recorder::{Policy, RecordedLog, StreamManager};
 use results::event_log::{EventLog, LoggedEvent};
 use tokio::runtime::{Handle, RuntimeFlavor};
+
+use crate::early_copy::EarlyCopy;
 
 #[async_trait]
 pub(crate) trait World: Send + Sync {
@@ -41,6 +43,10 @@ pub(crate) trait World: Send + Sync {
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
     /// Likewise for its events.
     async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
+    /// Copies the evidence of a checker that has concluded to `to`.
+    async fn collect_evidence(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
+    /// Reads all that was copied early, and drops what is damaged, so that it is collected again. Returns whether any was.
+    async fn drop_damaged_copies(&self) -> bool;
 
     /// Copies a file of the run's folder on another machine to `to`.
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
@@ -55,10 +61,11 @@ pub(crate) struct RealWorld {
     follower: Follower,
     log: Arc<RecordedLog>,
     streams: StreamManager,
+    early_copy: Arc<EarlyCopy>,
 }
 
 impl RealWorld {
-    pub fn start(context: &RoleContext, policy: Policy) -> Result<RealWorld> {
+    pub fn start(context: &RoleContext, policy: Policy, early_copy: Arc<EarlyCopy>) -> Result<RealWorld> {
         let follower = Follower::start(context, context.clock.clone())?;
         let stamp = stamps_of(follower.clone());
         Ok(RealWorld {
@@ -66,6 +73,7 @@ impl RealWorld {
             follower,
             log: Arc::new(RecordedLog::open(context, policy)),
             streams: StreamManager::of_run(&context.store, &context.dialer, policy, stamp),
+            early_copy,
         })
     }
 }
@@ -120,11 +128,21 @@ impl World for RealWorld {
     }
 
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.streams.collect(manifest, folder).await
+        self.early_copy.collect(manifest, &manifest.streams, folder).await?;
+        blocking(|| manifest.save(folder)).context("can't save the record's manifest")
     }
 
     async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.streams.collect_events(manifest, folder).await
+        self.early_copy.collect(manifest, &manifest.event_streams, folder).await
+    }
+
+    async fn collect_evidence(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {
+        self.early_copy.collect_evidence(agent, path, to).await
+    }
+
+    async fn drop_damaged_copies(&self) -> bool {
+        let staging = self.early_copy.staging.clone();
+        on_other_thread(move || Ok(staging.remove_damaged())).await.unwrap_or(false)
     }
 
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {

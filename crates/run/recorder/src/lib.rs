@@ -3,6 +3,7 @@
 //! - A [`Writer`], in each driver, holds a request back until its start is on a quorum of disks.
 //! - A recorder ([`serve`]) syncs frames to its disk, and hands them out again.
 //! - The [`StreamManager`], in the controller, closes dead drivers' streams, restores lost copies and seals.
+//! - A [`Collector`], in each of a fleet's controllers, copies the record to its machine.
 //! - A [`Tail`], in each checker, follows all streams as far as they are acknowledged.
 //! - A [`RecordedLog`], in the drivers, the nemesis and the controller, writes and reads streams of events.
 //!
@@ -15,6 +16,7 @@
 //! that runs under deterministic simulation is the code that ships. `crates/run/recorder/README.md` has the protocol.
 
 mod catalog;
+mod collector;
 mod events;
 mod listing;
 mod message;
@@ -28,6 +30,7 @@ mod tail;
 mod world;
 mod writer;
 
+pub use collector::{ChunkId, ChunkStore, Collector};
 pub use events::RecordedLog;
 pub use policy::Policy;
 pub use server::{Settings, serve, serve_in_simulation};

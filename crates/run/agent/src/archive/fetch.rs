@@ -15,7 +15,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
+use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, unless_lost};
 use super::{
     Archive, Archived, Depth, FILES_AT_ONCE, MANIFEST, Manifest, SPARE, TRIMMED, TRIMMED_NOTE, ask_all,
     file_of, has_hash, is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
@@ -242,13 +242,18 @@ impl Archive {
     ) -> Result<Copy> {
         let read = self.fleet.read(machine, &file_of(attempt, MANIFEST), max_bytes).await;
         let kind = read.as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
-        let manifest = match unless_lost(read)?.filter(|json| accepts(json)) {
+        let mut manifest = match unless_lost(read)?.filter(|json| accepts(json)) {
             Some(json) => blocking(move || Ok(parse(&json).ok().map(|files| (json, files)))).await?,
             None => None,
         };
-        let exists = |read: Result<_>| read.err().is_none_or(|error| error.is::<TooLarge>());
-        let is_trimmed = manifest.is_some()
-            && exists(self.fleet.read(machine, &file_of(attempt, TRIMMED), TRIMMED_NOTE.len() as u64).await);
+        let mut is_trimmed = false;
+        if manifest.is_some() {
+            match self.has_file(machine, &file_of(attempt, TRIMMED)).await {
+                Ok(has_note) => is_trimmed = has_note,
+                // A keeper that took a trimmed copy for a whole one would make a copy that seems damaged for good.
+                Err(_) => manifest = None,
+            }
+        }
         Ok(Copy {
             machine: machine.clone(),
             attempt: attempt.clone(),

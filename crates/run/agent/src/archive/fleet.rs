@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use tokio_util::io::InspectReader;
 
 use super::{Condition, Depth};
+use crate::request::LinkStaged;
 use crate::transfer::{Keep, Transfer, TransferRequest};
 use crate::{Agent, FileInfo, Layout, RelativePath};
 
@@ -51,6 +52,13 @@ pub trait Fleet: Send + Sync {
     async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool>;
     /// An upload that fails may still be stored, at any later time.
     async fn deposit(&self, machine: &MachineName, upload: Upload<'_>) -> Result<()>;
+    /// Links into the `attempt` those of its `files` that the machine has [staged](super::Staging), and says which they were.
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>>;
     /// Copies an archived file to `to`, unless it has another hash than the one given.
     async fn withdraw(
         &self,
@@ -92,12 +100,15 @@ pub struct Agents {
     known: Mutex<BTreeMap<MachineName, Agent>>,
     /// Machines that answer although they are not in the fleet.
     pub former_members: Vec<Machine>,
+    /// The best keepers, in order, unless they are out of service.
+    pub preferred: Vec<MachineName>,
 }
 
 impl Agents {
     pub fn new(access: &Access, team: &Team, run: &RunId, controller: Option<RoleName>) -> Agents {
         let (access, team, run) = (access.clone(), team.clone(), run.clone());
-        Agents { access, team, run, controller, known: Mutex::default(), former_members: Vec::new() }
+        let (known, former_members, preferred) = Default::default();
+        Agents { access, team, run, controller, known, former_members, preferred }
     }
 
     async fn agent(&self, name: &MachineName) -> Result<Agent> {
@@ -127,7 +138,7 @@ impl Agents {
 
 #[async_trait]
 impl Fleet for Agents {
-    /// Those that hosted the run's nodes come first: they are idle by now and hold no part of the record, whereas
+    /// After the preferred ones come those that hosted the run's nodes: they are idle by now and hold no part of the record, whereas
     /// others may carry another run's load. Sick and drained machines come last.
     async fn machines(&self) -> Result<Vec<MachineName>> {
         let run_store = self.access.store.of_run(&self.team, &self.run);
@@ -141,7 +152,8 @@ impl Fleet for Agents {
         let mut members = Member::all(&self.access.store).await?;
         members.sort_by_cached_key(|member| {
             let is_out = !matches!(member.state(), State::Healthy | State::Degraded | State::Checking);
-            (is_out, !is_idle(&member.machine), sort_key(&member.machine))
+            let rank = self.preferred.iter().position(|name| *name == member.machine.name);
+            (is_out, rank.unwrap_or(usize::MAX), !is_idle(&member.machine), sort_key(&member.machine))
         });
         let members = members.iter().map(|member| &member.machine);
         let former =
@@ -171,6 +183,15 @@ impl Fleet for Agents {
         let agent = self.agent(machine).await?;
         let mut transfer = agent.order(TransferRequest::Deposit { run, path, controller }).await?;
         transfer.send_exactly(source, upload.hash, upload.timeout).await
+    }
+
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>> {
+        self.agent(machine).await?.ask(LinkStaged(attempt.clone(), files.to_vec())).await
     }
 
     async fn withdraw(

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coordination::{Lease, MachineName, Revision};
+use futures::future::{OptionFuture, join};
 use tempfile::TempPath;
 use tracing::warn;
 
@@ -80,9 +81,15 @@ impl Archive {
     ) -> Result<Retrieval> {
         let (archived, is_deleted) = (self.entry().await?.map(|entry| entry.value), self.is_deleted().await?);
         let named_attempt = archived.as_ref().map(|archived| archived.attempt.clone());
-        let mut shortfall = match &archived {
-            Some(archived) if !is_deleted => self.fetch(archived, to, left_out).await?,
-            _ => Shortfall::default(),
+        let (mut shortfall, repair) = match &archived {
+            Some(archived) if !is_deleted => {
+                // The keepers check their copies while they send them, so the user does not wait for a second pass.
+                let repair = left_out.is_empty().then(|| self.replicate(Depth::Contents, &|_| true, None));
+                let (fetched, repair) =
+                    join(self.fetch(archived, to, left_out), OptionFuture::from(repair)).await;
+                (fetched?, repair)
+            }
+            _ => (Shortfall::default(), None),
         };
         // An entry that names a replaced attempt says nothing true of the run.
         let archived = archived.filter(|_| !shortfall.is_of_replacement);
@@ -125,8 +132,7 @@ impl Archive {
             ));
         }
         if retrieval.archived.is_some()
-            && left_out.is_empty()
-            && let Err(error) = self.replicate(Depth::Contents, &|_| true, None).await
+            && let Some(Err(error)) = repair
         {
             warn!("{error:#}");
         }

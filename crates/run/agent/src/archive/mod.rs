@@ -10,6 +10,7 @@
 //! - Several machines may share one directory, and no name or path shows that. So a machine asks whether another sees a
 //!   file of its own, before it takes the two for separate copies. Keepers that have only one copy between them
 //!   keep a [`SPARE`] within it.
+//! - A long run's keepers are its controllers' machines, which have most of its bytes in [`Staging`] already.
 //!
 //! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. The protocol reaches
 //! them through the `Fleet` trait, and `simulation` tests it from a seed.
@@ -29,6 +30,7 @@ mod save;
 #[cfg(test)]
 mod simulation;
 mod spare;
+mod staging;
 mod superseded;
 mod upkeep;
 mod window;
@@ -41,7 +43,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use blake3::{Hash, Hasher};
-use coordination::{Access, Coordinator, Entry, Machine, MachineName, Revision, RoleContext, RunId, Team};
+use coordination::{
+    Access, Coordinator, Entry, Machine, MachineName, Revision, Role, RoleContext, RoleKind, RunId, Team,
+};
 use futures::{StreamExt, stream};
 
 use self::fleet::{Agents, Fleet};
@@ -57,6 +61,7 @@ pub(crate) use manifest::{
 };
 pub use own_hashes::hash_record_and_evidence;
 pub(crate) use result::is_needed_for_result;
+pub use staging::{Draft, Staging};
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";
@@ -82,6 +87,8 @@ const KEEPERS_TRIED: usize = 64;
 const ASKED_AT_ONCE: usize = 64;
 /// A record is thousands of small files, and each waits for a handshake and a sync.
 const FILES_AT_ONCE: usize = 8;
+/// Less is uploaded in under a second. Such a run goes to the store's machines, which spreads the archive over more disks.
+const MIN_STAGED_BYTES: u64 = 32 << 20;
 
 /// The archive of one run.
 pub struct Archive {
@@ -157,7 +164,12 @@ pub async fn save(access: &Access, run: &RunId, folder: &Path, absent: &[Machine
 /// As [`save`], for a controller. It fails if the controller has been replaced, or if the run is archived already.
 pub async fn save_for(context: &RoleContext, folder: &Path, absent: &[MachineName]) -> Result<Archived> {
     let team = context.access.credentials.team()?;
-    let agents = Agents::new(&context.access, &team, &context.run, Some(context.name.clone()));
+    let mut agents = Agents::new(&context.access, &team, &context.run, Some(context.name.clone()));
+    if Staging::of(folder).bytes() >= MIN_STAGED_BYTES {
+        let controllers = context.store.values(&Role::of_kind(RoleKind::Controller)).await?;
+        agents.preferred.push(context.machine.clone());
+        agents.preferred.extend(controllers.into_iter().map(|role| role.machine));
+    }
     let archive = Archive::on(agents, &context.access.store.fenced_as(&context.store), &team, &context.run);
     archive.save_own(&context.machine, folder, absent).await
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gather::draft_in;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, read_limited};
+use super::staging::{StagedHashes, Staging};
 use super::{
     Archive, Manifest, hash_of, is_log, is_record_manifest, is_under, is_under_in_any_segment, replace,
 };
@@ -44,8 +45,20 @@ pub fn hash_record_and_evidence(folder: &Path) -> Result<()> {
         is_under(&file.path, &[Record::FOLDER, history::evidence::FOLDER]) || is_log(&file.path)
     });
     files.retain(|file| file.path != path());
-    let hash = |file: FileInfo| Ok((file.clone(), hash_of(&file.path.under(folder), file.bytes)?));
-    write(folder, &files.into_iter().map(hash).collect::<Result<Vec<_>>>()?)
+    write(folder, &hash_all(folder, files, &Staging::of(folder).hashes())?)
+}
+
+/// Reads only those of the `files` of a run's `folder` that were not `staged`.
+pub(super) fn hash_all(
+    folder: &Path,
+    files: Vec<FileInfo>,
+    staged: &StagedHashes,
+) -> Result<Vec<(FileInfo, Hash)>> {
+    let hash = |file: FileInfo| {
+        let hash = staged.of(&file, folder).map_or_else(|| hash_of(&file.path.under(folder), file.bytes), Ok);
+        Ok((file.clone(), hash.with_context(|| format!("can't read {}", file.path))?))
+    };
+    files.into_iter().map(hash).collect()
 }
 
 /// Writes the hashes of these `files` of a run's `folder`.

@@ -1,6 +1,6 @@
 //! One attempt to archive a run: hash its files, give each keeper the same bytes, and commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -18,11 +18,13 @@ use super::keeper::FINISHED;
 use super::window::Window;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
-    MAX_MANIFEST_BYTES, Manifest, PART_BYTES, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
+    MAX_MANIFEST_BYTES, Manifest, PART_BYTES, Staging, TRIMMED, UNARCHIVED, file_of, is_at_top, is_under,
     origin, own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
+
+const LINKS_AT_ONCE: usize = 1024;
 
 /// How long a kind of archive may keep a saver waiting.
 struct Timeouts {
@@ -48,6 +50,8 @@ struct Attempt<'a> {
     folder: &'a Path,
     /// Each file at the length that it had when the attempt began. A log goes on growing.
     files: Vec<(FileInfo, Hash)>,
+    /// Those that this machine has staged, as a keeper may have too.
+    staged: BTreeSet<RelativePath>,
     manifest: Vec<u8>,
     last_stored: Mutex<Instant>,
     /// The most bytes of each file of the copy that is being made, whichever machines took them. If each machine stalls
@@ -98,7 +102,7 @@ impl Archive {
         let run = &self.run;
         let archived = Archived {
             keepers: self.store_copies(&attempt).await?,
-            bytes: attempt.bytes(),
+            bytes: attempt.bytes_without(&BTreeSet::new()),
             at: SystemTime::now(),
             attempt: attempt.name,
             manifest: Some(blake3::hash(&attempt.manifest).to_string()),
@@ -123,7 +127,7 @@ impl Archive {
         let (mut keepers, mut sharer, run) = (Vec::new(), None, &self.run);
         let manifest = file_of(&attempt.name, MANIFEST);
         for machine in self.fleet.machines().await?.into_iter().take(KEEPERS_TRIED) {
-            let offer = self.fleet.offer(&machine, attempt.bytes()).await;
+            let offer = self.fleet.offer(&machine, attempt.bytes_without(&attempt.staged)).await;
             let is_bucket = matches!(offer, Ok(true));
             let is_second = matches!(offer, Ok(false)) && !keepers.is_empty();
             if is_second && self.has_file(&machine, &manifest).await.unwrap_or(false) {
@@ -170,9 +174,33 @@ impl Archive {
         )
     }
 
+    /// Has a directory's keeper link what it has staged, and returns those files. Fails if it has no room for the others.
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &Attempt<'_>,
+    ) -> Result<BTreeSet<RelativePath>> {
+        let staged = attempt.files.iter().filter(|(file, _)| attempt.staged.contains(&file.path));
+        let (staged, mut linked) =
+            (Vec::from_iter(staged.map(|(file, hash)| (file.path.clone(), *hash))), BTreeSet::new());
+        for files in staged.chunks(LINKS_AT_ONCE) {
+            let are_linked = self.fleet.link_staged(machine, &attempt.name, files).await?;
+            linked.extend(
+                files.iter().zip(are_linked).filter(|(_, is)| *is).map(|((path, _), _)| path.clone()),
+            );
+        }
+        if linked.len() < staged.len() {
+            self.fleet.offer(machine, attempt.bytes_without(&linked)).await?;
+        }
+        Ok(linked)
+    }
+
     async fn deposit(&self, machine: &MachineName, attempt: &Attempt<'_>, is_bucket: bool) -> Result<()> {
+        let linked = if is_bucket { BTreeSet::new() } else { self.link_staged(machine, attempt).await? };
         let (mut sends, timeout, window) = (Vec::new(), Timeouts::of(is_bucket).file, &Window::new());
-        for (FileInfo { path, bytes }, hash) in &attempt.files {
+        for (FileInfo { path, bytes }, hash) in
+            attempt.files.iter().filter(|(it, _)| !linked.contains(&it.path))
+        {
             sends.push(async move {
                 let (_room, so_far) = (window.admit(*bytes).await, Mutex::new(0));
                 let note_stored = |stored: u64| {
@@ -216,11 +244,14 @@ impl<'a> Attempt<'a> {
             files.retain(|file| !is_under(&file.path, &[TRIMMED]));
         }
         let root = folder.to_owned();
-        let hash = move |file: FileInfo| {
-            let hash = hash_of(&file.path.under(&root), file.bytes);
-            anyhow::Ok((file.clone(), hash.with_context(|| format!("can't read {}", file.path))?))
-        };
-        let files: Vec<_> = blocking(move || files.into_iter().map(hash).collect()).await?;
+        let (files, staged) = blocking(move || {
+            let staged = Staging::of(&root).hashes();
+            let paths =
+                files.iter().filter(|file| staged.of(file, &root).is_some()).map(|file| file.path.clone());
+            let paths = paths.collect();
+            Ok((own_hashes::hash_all(&root, files, &staged)?, paths))
+        })
+        .await?;
         let manifest: Manifest = files.iter().map(|(file, hash)| (file.path.clone(), *hash)).collect();
         // Names sort by time, for a reader that has no entry to go by.
         let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -231,7 +262,7 @@ impl<'a> Attempt<'a> {
             "the run has {} files, which is too many to archive",
             files.len()
         );
-        Ok(Attempt { name, folder, files, manifest, last_stored, stored: Mutex::default() })
+        Ok(Attempt { name, folder, files, staged, manifest, last_stored, stored: Mutex::default() })
     }
 
     fn note_stored(&self, path: &RelativePath, bytes: u64) {
@@ -242,7 +273,7 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    fn bytes(&self) -> u64 {
-        self.files.iter().map(|(file, _)| file.bytes).sum()
+    fn bytes_without(&self, left_out: &BTreeSet<RelativePath>) -> u64 {
+        self.files.iter().filter(|(file, _)| !left_out.contains(&file.path)).map(|(file, _)| file.bytes).sum()
     }
 }

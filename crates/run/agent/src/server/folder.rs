@@ -3,7 +3,8 @@
 //! A run's folder is the only place that its team can read. Nodes' disks lie elsewhere, so
 //! nothing that a store plants there, such as a link to the agent's key, can be followed.
 
-use std::fs::{self, DirBuilder, File};
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
@@ -226,14 +227,19 @@ pub fn list(run: &Path, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> 
 
 /// The bytes of the files under a folder.
 pub fn size_of(folder: &Path) -> u64 {
-    let files = WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
-    files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
+    each_once(WalkDir::new(folder)).filter(Metadata::is_file).map(|file| file.len()).sum()
 }
 
 /// As [`size_of`], without the holes of sparse files, such as the images of nodes' disks.
 pub fn allocated_under(folder: &Path) -> u64 {
-    let entries = WalkDir::new(folder).same_file_system(true).into_iter().flatten();
-    entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+    each_once(WalkDir::new(folder).same_file_system(true)).map(|entry| entry.blocks() * 512).sum()
+}
+
+/// A file with several names takes its room once.
+fn each_once(entries: WalkDir) -> impl Iterator<Item = Metadata> {
+    let (entries, mut seen) =
+        (entries.into_iter().flatten().flat_map(|entry| entry.metadata()), HashSet::new());
+    entries.filter(move |it| !it.is_file() || it.nlink() == 1 || seen.insert((it.dev(), it.ino())))
 }
 
 /// The runs in a folder that has one for each team, and in that one for each run.

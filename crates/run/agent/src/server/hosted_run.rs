@@ -35,6 +35,7 @@ use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
 use super::process::RoleProcess;
 use super::{Config, blocking, driver_crashes, folder, reserve};
+use crate::archive::Staging;
 use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
@@ -190,6 +191,7 @@ impl HostedRun {
                 return Ok(());
             }
             folder::take_back(&run)?;
+            guard.remove(Staging::of(&run).folder())?;
             guard.check(&cache.folder)?;
             cache.prune()
         })

@@ -14,7 +14,7 @@ use tracing::{info, warn};
 use super::folder;
 use super::ownership::is_not_archived;
 use super::{ArchiveStore, Config, Folders, blocking, disks};
-use crate::archive::Archive;
+use crate::archive::{Archive, Staging};
 
 pub async fn keep_pruning(config: &Config) -> ! {
     loop {
@@ -36,6 +36,9 @@ pub async fn keep_pruning(config: &Config) -> ! {
 async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
     disks::discard_unclaimed(config).await?;
     for (team, run) in folder::runs_in(runs)? {
+        if let Err(error) = remove_staged(config, &team, &run).await {
+            warn!("can't remove the staged files of run {run} of team {team}: {error:#}");
+        }
         if is_due(config, &team, &run).await? {
             config.access.store.of_run(&team, &run).clear().await?;
             let (folder, guard) = (config.folders.run(&team, &run), config.archive_guard());
@@ -44,6 +47,17 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
         } else if let Err(error) = list_again(config, &team, &run).await {
             warn!("can't list run {run} of team {team}: {error:#}");
         }
+    }
+    Ok(())
+}
+
+/// A run's end removes them, unless its agent died first.
+async fn remove_staged(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<()> {
+    let (staging, guard) = (Staging::of(&config.folders.run(team, run)), config.archive_guard());
+    if tokio::fs::try_exists(staging.folder()).await?
+        && config.access.store.get(&Claim::key(run)).await?.is_none()
+    {
+        blocking(move || guard.remove(staging.folder())).await?;
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::folder::{self, Space, allocated_under, size_of};
 use super::{Config, Folders, blocking};
 use crate::DiskUse;
-use crate::archive::Archive;
+use crate::archive::{Archive, Staging};
 
 /// However full the disk is, a log has room for the lines that explain a crash.
 const MIN_LOG_BYTES: u64 = 1 << 20;
@@ -98,14 +98,16 @@ pub async fn disk_use(config: &Config, team: &Team, run: &RunId) -> Result<DiskU
     let nodes = config.folders.is_fleet().then(|| config.folders.disks().join(format!("{team}/{run}")));
     blocking(move || {
         let (run, record) = (allocated_under(&folder), size_of(&folder.join(Record::FOLDER)));
+        let staged = Staging::of(&folder).bytes();
         // The nodes' disks may be on a file system of their own.
         Ok(match nodes.filter(|nodes| nodes.exists()) {
             Some(nodes) => DiskUse {
                 run: run + allocated_under(&nodes),
                 record,
+                staged,
                 room: room.min(Space::at(&nodes)?.free),
             },
-            None => DiskUse { run, record, room },
+            None => DiskUse { run, record, staged, room },
         })
     })
     .await

@@ -5,19 +5,24 @@
 //! the requests with which agents restore an archive and the operator reads a result.
 
 use std::convert::Infallible;
+use std::io::SeekFrom;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use blake3::Hash;
 use coordination::{Claim, Coordinator, Key, Loan, Role, RoleKind, RunId, Team};
 use rpc::{Connection, Identity, Listener, Request, Router};
 use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt};
 
 use super::host::Host;
 use super::hosted_run::HostedRun;
 use super::{ArchiveStore, blocking, folder, hunt_runs, reserve, upkeep};
-use crate::archive::{MAX_MANIFEST_BYTES, is_needed_for_result};
+use crate::RelativePath;
+use crate::archive::{MAX_MANIFEST_BYTES, Staging, is_needed_for_result};
 use crate::hunting::{Borrow, EndLoan, HandIn, ListRuns, TakeShare};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
@@ -92,6 +97,9 @@ fn router(host: &Arc<Host>) -> Router<Host> {
             host.archive_store()?.check_room(bytes, host.config.reserve)?;
             Ok(host.archive_store()?.directory.is_none())
         })
+        .for_team(|host, team, run, LinkStaged(attempt, files)| async move {
+            blocking(move || link_staged(&host, &team, &run, &attempt, &files)).await
+        })
         .for_team(|host, team, run, ListFiles(within)| async move {
             blocking(move || folder::list(&host.config.folders.run(&team, &run), &within)).await
         })
@@ -154,6 +162,22 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.cost(request).await })
         .for_hosted_run(|_, DescribeSimulation| async move { bail!("this run is not simulated") })
         .0
+}
+
+/// A bucket takes only uploads.
+fn link_staged(
+    host: &Host,
+    team: &Team,
+    run: &RunId,
+    attempt: &RelativePath,
+    files: &[(RelativePath, Hash)],
+) -> anyhow::Result<Vec<bool>> {
+    let (config, store) = (&host.config, host.archive_store()?);
+    let directory = store.directory.as_ref().context("this machine's archive is a bucket")?;
+    config.keep_private()?;
+    let copy = attempt.in_archive(&directory.join(format!("{team}/{run}")));
+    let has_room = || store.check_room(0, config.reserve).is_ok();
+    Staging::of(&config.folders.run(team, run)).link_into_archive(files, &copy, has_room)
 }
 
 /// A local agent serves only one team.
@@ -234,6 +258,12 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
             transfer.send_message(Message::Ready).await?;
             transfer.send_file(file).await.map(drop)
         }
+        Task::SendPart(path, range) => {
+            let mut file = File::open(path).await.context("there is no such file")?;
+            file.seek(SeekFrom::Start(range.start)).await?;
+            transfer.send_message(Message::Ready).await?;
+            transfer.send(file.take(range.end.saturating_sub(range.start))).await.map(drop)
+        }
         Task::Receive(path, keep) => {
             transfer.send_message(Message::Ready).await?;
             transfer.receive_file(&path, keep).await
@@ -254,6 +284,7 @@ async fn is_still_held(context: Option<(Coordinator, Key<Role>)>) -> anyhow::Res
 
 enum Task {
     Send(PathBuf),
+    SendPart(PathBuf, Range<u64>),
     Receive(PathBuf, Keep),
     Deposit(object_store::path::Path, Option<(Coordinator, Key<Role>)>),
     Withdraw(object_store::path::Path),
@@ -264,6 +295,9 @@ async fn permit(host: &Host, peer: Identity, order: TransferRequest) -> anyhow::
     match order {
         TransferRequest::Read { run, path } => {
             Ok(Task::Send(path.under(&folders.run(&peer.into_team()?, &run))))
+        }
+        TransferRequest::ReadPart { run, path, range } => {
+            Ok(Task::SendPart(path.under(&folders.run(&peer.into_team()?, &run)), range))
         }
         TransferRequest::PutContent { run, hash } => {
             let team = peer.into_team()?;

@@ -685,6 +685,17 @@ impl crate::world::World for Process {
         Ok(())
     }
 
+    async fn collect_evidence(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {
+        if self.fleet.index_of(&agent.machine().name) != self.machine {
+            return self.download(agent, path, to).await;
+        }
+        Ok(fs::copy(path.under(&self.fleet.run_folder(self.machine)), to).map(drop)?)
+    }
+
+    async fn drop_damaged_copies(&self) -> bool {
+        false
+    }
+
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {
         let source = self.fleet.index_of(&agent.machine().name);
         sleep(Duration::from_millis(50)).await;

@@ -28,9 +28,9 @@ use tracing::{debug, warn};
 use crate::message::{Read, Request, Response};
 use crate::world::{RealWorld, World, ask};
 
+use disk::Folder;
 #[cfg(test)]
-pub(crate) use disk::Version;
-pub(crate) use disk::{Disk, Folder};
+pub(crate) use disk::{Disk, Version};
 pub(crate) use storage::Storage;
 
 pub(crate) const AUDIT_INTERVAL: Duration = Duration::from_secs(1);

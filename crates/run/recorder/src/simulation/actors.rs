@@ -21,7 +21,7 @@ use crate::{Stopped, StreamManager, WorkerHandle, Writer};
 const DRIVERS: usize = 2;
 pub const WORKERS: i64 = 3;
 /// Small, so that every run has many files and checkpoints.
-const CHUNK_BYTES: usize = 3000;
+pub const CHUNK_BYTES: usize = 3000;
 
 /// Replaces whoever has lost its lease, as the controller and the agents would.
 pub async fn keep_replacing(simulation: Simulation, stopping: Arc<AtomicBool>) {

@@ -5,6 +5,7 @@
 //! random number of message hops, so over many seeds it falls between any two steps of the protocol.
 
 mod actors;
+mod collection;
 mod disk;
 mod environment;
 mod events;

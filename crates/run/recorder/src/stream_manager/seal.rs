@@ -1,13 +1,9 @@
-//! Seals the record, and collects it into one folder.
+//! Seals the record.
 
-use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use futures::stream::{self, StreamExt, TryStreamExt};
-use record::{CHUNK_BYTES, FileName, FrameNo, Frames, Manifest, Proof, Sealed, Summary};
-use tokio::task::spawn_blocking;
+use anyhow::{Context, Result};
+use record::{FrameNo, Manifest, Proof, Sealed, Summary};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -16,14 +12,11 @@ use super::fence::SILENCE_TIMEOUT;
 use super::survey::Survey;
 use crate::catalog::{Catalog, View};
 use crate::listing::Slot;
-use crate::reader::{Found, Reader};
-use crate::server::{Disk, Folder};
 use crate::tail::StreamTail;
 
 /// How long the verdict may wait for spare copies. A frame that has one copy is not a gap.
 const RESTORE_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-const COLLECTED_AT_ONCE: usize = 8;
 
 impl StreamManager {
     /// Seals the record: forbids new streams, fences any that is not closed, has the recorders check their
@@ -59,35 +52,6 @@ impl StreamManager {
             manifest.streams.push(sealed);
         }
         Ok(Manifest { machines: machines.into_iter().min().unwrap_or(0), ..manifest })
-    }
-
-    /// Writes one copy of a sealed record's operations, and its manifest, into `folder`. It fails if a record that was
-    /// whole when it was sealed is no longer so.
-    pub async fn collect(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.collect_streams(manifest, &manifest.streams, folder).await?;
-        let (manifest, folder) = (manifest.clone(), folder.to_owned());
-        spawn_blocking(move || manifest.save(&folder)).await?.context("can't save the record's manifest")
-    }
-
-    /// As [`collect`](Self::collect), for the events, which a verdict needs sooner.
-    pub async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.collect_streams(manifest, &manifest.event_streams, folder).await
-    }
-
-    async fn collect_streams(&self, manifest: &Manifest, wanted: &[Sealed], folder: &Path) -> Result<()> {
-        let mut catalog = Catalog::read(&*self.world).await?;
-        catalog.listings.retain(|listing| wanted.iter().any(|sealed| sealed.stream == listing.stream));
-        let disk = Arc::new(Folder::new(folder.join(record::Record::COLLECTED)));
-        // Sets these files apart from those of an earlier attempt.
-        let serial = rand::random::<u32>().into();
-        let views: Vec<View> = catalog.listings.iter().map(|listing| catalog.view(listing)).collect();
-        let streams = stream::iter(views).map(|view| self.collect_stream(view, disk.clone(), serial));
-        let whole: Vec<bool> = streams.buffer_unordered(COLLECTED_AT_ONCE).try_collect().await?;
-        ensure!(
-            !whole.contains(&false) || !manifest.gaps.is_empty(),
-            "part of the record was lost after the seal"
-        );
-        Ok(())
     }
 
     async fn end_catalog(&self) -> Result<()> {
@@ -130,22 +94,5 @@ impl StreamManager {
                 }
             }
         }
-    }
-
-    /// Copies a stream, and returns whether it was complete. It stops at a lost frame, which a reader of the
-    /// folder sees as a gap.
-    async fn collect_stream(&self, view: View, disk: Arc<Folder>, serial: u64) -> Result<bool> {
-        let (stream, mut reader, mut first) =
-            (view.listing.stream, Reader::new(self.world.clone()), FrameNo(0));
-        while first < view.settled {
-            let Found::Frames(bytes) = reader.read(&view, first, CHUNK_BYTES).await? else { break };
-            let name = FileName { stream, first, serial };
-            first = Frames::new(stream, first, &bytes).unbroken().fold(first, |_, frame| frame.number.next());
-            let disk = disk.clone();
-            spawn_blocking(move || disk.create(name, &bytes))
-                .await?
-                .with_context(|| format!("can't save {name}"))?;
-        }
-        Ok(first >= view.settled)
     }
 }

@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use clock::{Clock, Exchange};
 use coordination::{RoleContext, RoleKind, TestCluster};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use history::{Call, Moment, NodeId, OpId, Reply, Time};
 use record::{Answer, Finish, Manifest, Record, Start, Timed};
-use recorder::{Policy, Settings, Stopped, StreamManager, Tail, WorkerHandle, Writer, serve};
+use recorder::{
+    ChunkId, ChunkStore, Collector, Policy, Settings, Stopped, StreamManager, Tail, WorkerHandle, Writer,
+    serve,
+};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -24,6 +27,8 @@ pub type Ops = BTreeMap<OpId, Timed>;
 pub struct Stage {
     pub test_cluster: TestCluster,
     pub stream_manager: StreamManager,
+    collector: Collector,
+    chunks: Arc<Chunks>,
     policy: Policy,
     folder: TempDir,
     recorders: BTreeMap<String, AbortOnDropHandle<anyhow::Result<()>>>,
@@ -37,6 +42,23 @@ struct Load {
     /// Every request that would have left a driver.
     sent: Mutex<BTreeSet<OpId>>,
     stopping: AtomicBool,
+}
+
+/// A chunk's id is its index.
+#[derive(Default)]
+struct Chunks(Mutex<Vec<Vec<u8>>>);
+
+impl ChunkStore for Chunks {
+    fn put(&self, bytes: Vec<u8>) -> BoxFuture<'_, std::io::Result<ChunkId>> {
+        let mut chunks = self.0.lock().unwrap();
+        let id = [chunks.len().try_into().unwrap(); 32];
+        chunks.push(bytes);
+        Box::pin(async move { Ok(id) })
+    }
+
+    fn has(&self, _: ChunkId) -> bool {
+        true
+    }
 }
 
 pub type Driver = JoinHandle<Result<(), Stopped>>;
@@ -54,7 +76,10 @@ impl Stage {
         let stream_manager =
             StreamManager::of_run(&context.store, &context.dialer, policy, || async { stamp() });
         let tending = stream_manager.clone();
+        let chunks = Arc::<Chunks>::default();
         let mut stage = Stage {
+            collector: Collector::of_run(&context.store, &context.dialer, chunks.clone()),
+            chunks,
             tail: tokio::spawn(follow(Tail::follow(&context))),
             _tending: AbortOnDropHandle::new(tokio::spawn(async move { _ = tending.tend().await })),
             test_cluster,
@@ -154,7 +179,13 @@ impl Stage {
 
         let collected = self.folder.path().join("elsewhere");
         manifest.save(&self.record()).unwrap();
-        self.stream_manager.collect(&manifest, &collected).await.unwrap();
+        let files = self.collector.complete(&manifest, &manifest.streams).await.unwrap();
+        std::fs::create_dir_all(collected.join(Record::COLLECTED)).unwrap();
+        for (name, id) in files {
+            let bytes = &self.chunks.0.lock().unwrap()[usize::from(id[0])];
+            std::fs::write(collected.join(Record::COLLECTED).join(name.to_string()), bytes).unwrap();
+        }
+        manifest.save(&collected).unwrap();
         for folder in [self.record(), collected] {
             let mut ops = Ops::new();
             let keep =

@@ -17,7 +17,9 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::archive::fleet::{Fleet, Source, Upload};
-use crate::archive::{ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper, MAX_MANIFEST_BYTES, read_limited};
+use crate::archive::{
+    ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper, MAX_MANIFEST_BYTES, Staging, read_limited,
+};
 use crate::server::folder;
 use crate::{FileInfo, RelativePath};
 
@@ -31,6 +33,8 @@ pub struct World {
     pub sharing: Mutex<BTreeSet<MachineName>>,
     pub faults: Mutex<Faults>,
     pub rng: Mutex<StdRng>,
+    /// Every file that has been stored by an upload.
+    pub uploads: Mutex<Vec<(MachineName, RelativePath)>>,
     root: TempDir,
     locks: [tokio::sync::Mutex<()>; MACHINES],
     /// Uploads that failed for their sender, and are yet to be stored.
@@ -57,6 +61,7 @@ impl World {
             sharing: Mutex::default(),
             faults: Mutex::default(),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
+            uploads: Mutex::default(),
             root: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             locks: Default::default(),
             late: Mutex::default(),
@@ -156,7 +161,21 @@ impl Fleet for Arc<World> {
         self.call(machine).await?;
         self.late.lock().retain(|other| *other != pending);
         write(&pending.0, pending.1);
+        self.uploads.lock().push((machine.clone(), upload.name.clone()));
         Ok(())
+    }
+
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>> {
+        self.call(machine).await?;
+        let (staging, copy) =
+            (Staging::of(&self.run_folder(machine)), attempt.under(&self.archive_folder(machine)));
+        let are_linked = staging.link_into_archive(files, &copy, || self.check_room(machine).is_ok())?;
+        self.call(machine).await.map(|()| are_linked)
     }
 
     async fn withdraw(

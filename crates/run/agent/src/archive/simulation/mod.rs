@@ -16,6 +16,7 @@ mod moved_disks;
 mod other_attempts;
 mod shared_directory;
 mod shipped_files;
+mod staged_files;
 mod unsealed;
 
 use std::cell::Cell;
