@@ -69,7 +69,7 @@ impl Run {
         if !policy.spread || others.len() >= policy.quorum {
             return true;
         }
-        let candidates = self.machines.candidates(&self.run_spec);
+        let candidates = self.machines.candidates(&self.run_spec, RoleKind::Recorder);
         let answers: FuturesUnordered<_> =
             candidates.iter().map(|it| self.machines.answers(&it.machine)).collect();
         answers.filter(|answers| ready(*answers)).take(policy.quorum).count().await == policy.quorum

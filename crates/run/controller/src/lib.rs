@@ -55,6 +55,7 @@ mod settled_reads;
 mod shares;
 #[cfg(test)]
 mod simulation;
+mod spare_machine;
 mod standby;
 mod startup;
 mod starvation;

@@ -75,17 +75,19 @@ impl Machines {
         self.inner.lock().suspected.insert((machine.clone(), suspicion), Instant::now() + MACHINE_SUSPICION);
     }
 
-    /// The machines that may take a new role.
-    pub fn candidates(&self, run_spec: &RunSpec) -> Vec<Candidate> {
+    /// The machines that may take a new role of that `kind`. A [spare](crate::spare_machine) takes only checkers.
+    pub fn candidates(&self, run_spec: &RunSpec, kind: RoleKind) -> Vec<Candidate> {
         let inner = self.inner.lock();
         let candidate = |machine: MachineName| {
             let holds = |suspicion: &Suspicion| {
                 inner.suspected.get(&(machine.clone(), *suspicion)).is_some_and(|&end| end >= Instant::now())
             };
             let suspicion = [Suspicion::FailedRole, Suspicion::LostRole].into_iter().find(holds);
-            Candidate { is_sick: inner.sick.contains_key(&machine), suspicion, machine }
+            let has_leader = machine == self.context.machine;
+            Candidate { is_sick: inner.sick.contains_key(&machine), has_leader, suspicion, machine }
         };
-        tester_machines(&inner.layout, run_spec.mode).into_iter().map(candidate).collect()
+        let may_host = |name: &MachineName| kind == RoleKind::Checker || run_spec.has_machine(name);
+        tester_machines(&inner.layout, run_spec.mode).into_iter().filter(may_host).map(candidate).collect()
     }
 
     /// Whether the machine's agent answers promptly.
@@ -117,7 +119,8 @@ impl Machines {
         let sick: BTreeMap<_, _> =
             try_join_all(machines.iter().map(read)).await?.into_iter().flatten().collect();
         self.inner.lock().sick = sick.clone();
-        let has_room = machines.len() - sick.len() >= run_spec.policy().copies;
+        let healthy = machines.iter().filter(|name| !sick.contains_key(name) && run_spec.has_machine(name));
+        let has_room = healthy.count() >= run_spec.policy().copies;
         Ok(if has_room { sick } else { BTreeMap::new() })
     }
 
@@ -128,8 +131,9 @@ impl Machines {
         let (mut layout, mut changes) = (self.layout(), Vec::new());
         let look_up =
             async |was: &Machine| self.context.access.store.value(&Machine::ALL.key(&was.name)).await;
-        for (was, now) in run_spec.machines.iter().zip(join_all(run_spec.machines.iter().map(look_up)).await)
-        {
+        let spares = layout.places.iter().map(|it| &it.machine).filter(|it| !run_spec.has_machine(&it.name));
+        let all = Vec::from_iter(run_spec.machines.iter().chain(spares).cloned());
+        for (was, now) in all.iter().zip(join_all(all.iter().map(look_up)).await) {
             let name = &was.name;
             // Two builds may read one message differently, so a machine of another build stays lost.
             let now = now?.filter(|now| now.build == was.build);
@@ -143,6 +147,8 @@ impl Machines {
                     layout.places.remove(at);
                     changes.push(format!("machine {name} was lost"));
                 }
+                // A spare has taken its place in the run's claim.
+                (None, _) if layout.places.len() >= run_spec.machines.len() => {}
                 (at, Some(machine)) => {
                     let nodes = at.map(|at| layout.places[at].nodes.clone()).unwrap_or_default();
                     let readmitted =
@@ -173,7 +179,7 @@ impl Machines {
         join_all(self.agents().into_iter().map(of_one)).await.concat()
     }
 
-    async fn readmit(
+    pub async fn readmit(
         &self,
         machine: Machine,
         nodes: Vec<NodeId>,

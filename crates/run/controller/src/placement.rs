@@ -41,6 +41,8 @@ pub(crate) struct Placement {
 pub(crate) struct Candidate {
     pub machine: MachineName,
     pub is_sick: bool,
+    /// Whether the leading controller is there.
+    pub has_leader: bool,
     pub suspicion: Option<Suspicion>,
 }
 
@@ -86,6 +88,9 @@ fn weight(kind: RoleKind) -> u32 {
     }
 }
 
+/// What a controller weighs more while it leads.
+const LEADER_WEIGHT: u32 = 2;
+
 impl Placement {
     pub const KEY: Key<Placement> = Key::new("placement");
 
@@ -116,8 +121,12 @@ impl Placement {
     }
 
     fn add(&mut self, slot: Slot, number: u32, machines: &[MachineName]) -> Result<()> {
-        let candidate =
-            |machine: &MachineName| Candidate { machine: machine.clone(), is_sick: false, suspicion: None };
+        let candidate = |machine: &MachineName| Candidate {
+            machine: machine.clone(),
+            is_sick: false,
+            has_leader: false,
+            suspicion: None,
+        };
         let best = self.rank(slot, machines.iter().map(candidate).collect()).into_iter().next();
         let machine = best.with_context(|| format!("no machine is left for a {}", slot.kind))?.machine;
         self.instances.push(RoleInstance { slot, number, machine });
@@ -139,7 +148,7 @@ impl Placement {
     /// then the least loaded. A redundant role prefers a machine that has merely lost a role to sharing one with its
     /// kind, where one loss would take both.
     pub fn rank(&self, slot: Slot, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
-        candidates.sort_by_cached_key(|Candidate { machine, is_sick, suspicion }| {
+        candidates.sort_by_cached_key(|Candidate { machine, is_sick, has_leader, suspicion }| {
             let there =
                 || self.instances.iter().filter(|other| other.machine == *machine && other.slot != slot);
             let alike = there().filter(|other| other.slot.kind == slot.kind).count();
@@ -150,10 +159,17 @@ impl Placement {
                 is_shunned,
                 alike,
                 *suspicion,
-                there().map(|other| weight(other.slot.kind)).sum::<u32>(),
+                there().map(|other| weight(other.slot.kind)).sum::<u32>()
+                    + u32::from(*has_leader) * LEADER_WEIGHT,
             )
         });
         candidates
+    }
+
+    /// Whether the role in `slot` would share the `machine` with no other but a clock, which takes next to nothing.
+    pub fn has_room(&self, machine: &MachineName, slot: Slot) -> bool {
+        let mut there = self.instances.iter().filter(|other| other.machine == *machine && other.slot != slot);
+        there.all(|other| other.slot.kind == RoleKind::Clock)
     }
 
     /// The machines of the other slots of this slot's kind.

@@ -114,6 +114,10 @@ impl RunSpec {
         self.machines.iter().map(|machine| &machine.name).chain(&self.past.machines).cloned().collect()
     }
 
+    pub(crate) fn has_machine(&self, name: &MachineName) -> bool {
+        self.machines.iter().any(|machine| machine.name == *name)
+    }
+
     pub(crate) fn policy(&self) -> Policy {
         let tester = &self.plan.tester;
         Policy {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use agent::Layout;
+use agent::{Layout, Place};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::timeouts::{
     AGENT_SILENCE_TIMEOUT, CrashLoop, ERROR_EXITS, LOSSES, MACHINE_REVIEW_INTERVAL, ROLE_START_TIMEOUT,
@@ -15,13 +15,18 @@ use futures::future::join_all;
 use results::Phase;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use tracing::warn;
+use tracing::{info, warn};
 
+use crate::Mode;
 use crate::placement::{Candidate, Placement, RoleInstance, Slot, Suspicion};
 use crate::roles::LiveRole;
 use crate::run::Run;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// No other role is replaced meanwhile. A set-up that takes longer is continued at the next review.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A checker that is moved reads the record from its start again, so an older one stays where it is.
+const MAX_AGE_TO_MOVE: Duration = Duration::from_secs(120);
 
 /// Its fields are only a cache: a successor that starts without them is slower, and still correct.
 pub(crate) struct Supervisor<'a> {
@@ -69,6 +74,7 @@ impl<'a> Supervisor<'a> {
                     supervisor.stop_unplaced_roles(&roles);
                     supervisor.evacuate().await?;
                     supervisor.separate_pairs(&entries).await?;
+                    supervisor.move_new_checker().await?;
                     reviewed = Instant::now();
                 }
                 if !refilled {
@@ -156,7 +162,8 @@ impl<'a> Supervisor<'a> {
         slot: Slot,
         answers: &mut BTreeMap<MachineName, bool>,
     ) -> Option<MachineName> {
-        let mut ranked = self.placement.rank(slot, self.run.machines.candidates(&self.run.run_spec));
+        let mut ranked =
+            self.placement.rank(slot, self.run.machines.candidates(&self.run.run_spec, slot.kind));
         let needs_own_machine = self.needs_own_machine(slot);
         if needs_own_machine {
             let taken = self.placement.machines_of_peers(slot);
@@ -299,7 +306,7 @@ impl<'a> Supervisor<'a> {
             if leader.machine != standby.machine || is_leaving || run.phase() >= Phase::Saving {
                 continue;
             }
-            let ranked = self.placement.rank(standby.slot, run.machines.candidates(&run.run_spec));
+            let ranked = self.placement.rank(standby.slot, run.machines.candidates(&run.run_spec, kind));
             let is_better = |best: &&Candidate| {
                 best.machine != leader.machine && !best.is_sick && best.suspicion.is_none()
             };
@@ -316,6 +323,61 @@ impl<'a> Supervisor<'a> {
                 .await?;
                 self.stop_role(machine, name);
             }
+        }
+        Ok(())
+    }
+
+    /// Stops a checker's successor that shares its machine, once another has room for it. If none has, takes a
+    /// [spare](crate::spare_machine). Each machine gets one try, as in `separate_pairs`.
+    async fn move_new_checker(&mut self) -> Result<()> {
+        let (run, kind) = (self.run, RoleKind::Checker);
+        let is_new_and_crowded = |it: &&RoleInstance| {
+            it.slot.kind == kind
+                && it.number != it.slot.index
+                && self.launched.get(&it.name()).is_some_and(|since| since.elapsed() < MAX_AGE_TO_MOVE)
+                && !self.placement.has_room(&it.machine, it.slot)
+        };
+        let is_due =
+            run.run_spec.mode == Mode::Fleet && (Phase::Loading..Phase::Checking).contains(&run.phase());
+        let Some(checker) =
+            self.placement.instances.iter().find(is_new_and_crowded).filter(|_| is_due).cloned()
+        else {
+            return Ok(());
+        };
+        let best = || {
+            let best = self
+                .placement
+                .rank(checker.slot, run.machines.candidates(&run.run_spec, kind))
+                .into_iter()
+                .next()?;
+            let is_better = !best.is_sick
+                && best.suspicion.is_none()
+                && self.placement.has_room(&best.machine, checker.slot);
+            run.machines
+                .layout()
+                .places
+                .into_iter()
+                .find(|place| is_better && place.machine.name == best.machine)
+        };
+        if best().is_none() {
+            match timeout(SPARE_TIMEOUT, run.take_spare()).await.context("that timed out").flatten() {
+                Ok(Some(place)) => {
+                    let event = format!("machine {} took the place of a lost one", place.machine.name);
+                    let mut layout = run.machines.layout();
+                    layout.places.push(place);
+                    self.commit(layout, vec![event]).await?;
+                }
+                Ok(None) => {}
+                Err(error) => info!("{} stays on {} for now: {error:#}", checker.name(), checker.machine),
+            }
+        }
+        if let Some(Place { machine, .. }) = best()
+            && self.spread_to.insert((kind, machine.name.clone(), machine.incarnation))
+        {
+            let name = checker.name();
+            run.note_event(format!("{name} was stopped, as machine {} has more room for it", machine.name))
+                .await?;
+            self.stop_role(&checker.machine, name);
         }
         Ok(())
     }

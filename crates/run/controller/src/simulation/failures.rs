@@ -40,6 +40,8 @@ pub enum Scenario {
     StalledDisk,
     /// At any step, the disk of a leader's machine stalls, and every role on that machine hangs.
     StalledMachine,
+    /// The checker's machine is lost for good, and the fleet has a free one.
+    LostChecker,
     /// A machine of the tester comes back with another build.
     Upgrade,
     /// The run deserves no pass. At some step it loses the roles of one kind in turn, and then its leading controller.
@@ -97,7 +99,7 @@ impl Scenario {
 
     pub fn load_seconds(self) -> u64 {
         match self {
-            Scenario::Outage | Scenario::Upgrade => 90,
+            Scenario::Outage | Scenario::Upgrade | Scenario::LostChecker => 90,
             Scenario::Night { seconds, .. } => seconds,
             Scenario::Flawed(_) => 40,
             Scenario::LoadTime(_) => super::load_time::LOAD_SECONDS,
@@ -278,6 +280,12 @@ impl Injector {
                     state.processes.values_mut().for_each(|one| one.is_hung |= one.machine == machine)
                 });
                 self.clone().inflict(Failure::Sicken(machine, Duration::from_secs(3600))).await;
+            }
+            Scenario::LostChecker => {
+                self.await_leaders_machine().await;
+                let checker = self.live_roles(Some(RoleKind::Checker)).remove(0);
+                let machine = network.state().processes[&checker].machine;
+                self.inflict(Failure::Lose(machine)).await;
             }
             Scenario::Upgrade => {
                 let machine = self.await_leaders_machine().await;

@@ -355,6 +355,15 @@ fn roles_that_an_outage_put_on_one_machine_return_to_separate_ones() {
 }
 
 #[test]
+fn a_checker_whose_machine_is_lost_ends_up_alone_on_a_spare() {
+    simulate_all(Scenario::LostChecker, few_seeds(), |outcome| {
+        let Some(last) = outcome.placements.last() else { return false };
+        let checker = last.instances.iter().find(|it| it.slot.kind == RoleKind::Checker).unwrap();
+        passed(outcome) && last.instances.iter().filter(|it| it.machine == checker.machine).count() == 1
+    });
+}
+
+#[test]
 fn the_standby_takes_over_from_a_leader_that_hangs_on_a_stalled_disk() {
     simulate_all(Scenario::StalledDisk, few_seeds(), |outcome| outcome.verdict.is_some());
 }

@@ -16,6 +16,7 @@ use verdict::{Facts, RunResult, Verdict};
 use super::network::{Network, read};
 use super::nodes::Effect;
 use super::roles::Record;
+use crate::RunSpec;
 use crate::placement::Placement;
 use crate::run::State;
 
@@ -65,7 +66,7 @@ impl Truth {
     }
 
     /// Returns the events that are due.
-    fn change_layout(&mut self, layout: Layout) -> Vec<String> {
+    fn change_layout(&mut self, layout: Layout, run_spec: &RunSpec) -> Vec<String> {
         let before = std::mem::replace(&mut self.layout, layout);
         let [before, now] = [&before, &self.layout]
             .map(|layout| Vec::from_iter(layout.places.iter().map(|one| &one.machine)));
@@ -74,8 +75,9 @@ impl Truth {
             .extend((!is_one_build).then(|| "builds: a machine of another build was admitted".into()));
         let lost = before.iter().filter(|old| now.iter().all(|new| new.name != old.name));
         let rejoined = now.iter().filter(|new| !before.contains(new));
+        let how = |name| if run_spec.has_machine(name) { "rejoined" } else { "took the place of" };
         (lost.map(|old| format!("machine {} was lost", old.name)))
-            .chain(rejoined.map(|new| format!("machine {} rejoined", new.name)))
+            .chain(rejoined.map(|new| format!("machine {} {}", new.name, how(&new.name))))
             .collect()
     }
 
@@ -230,7 +232,10 @@ impl Oracle {
                 "placement" => {
                     events.extend(self.check_placement(truth, serde_json::from_str(json).unwrap()))
                 }
-                "layout" => events.extend(truth.change_layout(serde_json::from_str(json).unwrap())),
+                "layout" => {
+                    let run_spec = read(&self.store, &RunSpec::KEY).expect("the run has begun");
+                    events.extend(truth.change_layout(serde_json::from_str(json).unwrap(), &run_spec))
+                }
                 _ if key.starts_with("faults/episodes/") => {
                     self.check_episode(truth, serde_json::from_str(json).unwrap())
                 }
