@@ -25,6 +25,7 @@ use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir};
 
 use crate::Mode;
+use crate::disk_needs::disk_needed;
 use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 use crate::world::blocking;
@@ -108,7 +109,7 @@ impl Run {
         let gathered: Vec<_> = join_all(whole).await.into_iter().flatten().collect();
         let mut absent = self.run_spec.machine_names();
         absent.retain(|name| *name != self.context.machine && !gathered.contains(name));
-        self.world.archive(&absent).await
+        self.world.archive(&absent, disk_needed(&self.run_spec.plan, Mode::Fleet, false)).await
     }
 
     /// A machine may have come back without its disk.

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use agent::DiskUse;
 use anyhow::Result;
-use coordination::MachineName;
+use coordination::{MachineName, RoleKind};
 use futures::future::join_all;
 use plan::{ByteSize, Plan};
 use results::Phase;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::placement::tester_machines;
+use crate::Mode;
+use crate::placement::{Slot, tester_machines};
 use crate::run::Run;
 
 /// The load is ended this long before it would fill the disk, which covers its last operations and a slow measurement.
@@ -43,11 +44,11 @@ impl Growth {
         (self.latest.run.saturating_sub(self.first.run) as f64 / elapsed.as_secs_f64()) as u64
     }
 
-    /// The room that would be left after the next moments of a load of that `duration`, and after collecting a
+    /// The room that would be left after the next moments of a load of that `duration`, and after completing a
     /// `whole_copy` of the record.
     fn spare(&self, duration: Duration, whole_copy: u64) -> u64 {
         let horizon = duration.saturating_sub(self.began.elapsed()).clamp(MIN_AVERAGING_TIME, HORIZON);
-        let uncollected = whole_copy.saturating_sub(self.latest.record);
+        let uncollected = whole_copy.saturating_sub(self.latest.staged);
         self.latest.room.saturating_sub(MIN_FREE_BYTES + self.bytes_per_s() * horizon.as_secs() + uncollected)
     }
 }
@@ -63,8 +64,12 @@ impl Run {
             growths = self.measure_disks(growths).await;
             let all_copies: u64 = growths.values().map(|growth| growth.latest.record).sum();
             let testers = tester_machines(&self.machines.layout(), self.run_spec.mode);
+            let collectors = self.machines_that_collect();
             let spare = |(machine, growth): (&MachineName, &Growth)| match testers.contains(machine) {
-                true => growth.spare(workload.duration, all_copies / u64::from(tester.copies)),
+                true if collectors.contains(machine) => {
+                    growth.spare(workload.duration, all_copies / u64::from(tester.copies))
+                }
+                true => growth.spare(workload.duration, 0),
                 // A node's disk that is full already is an incident, which a fresh cluster may get over.
                 false if growth.latest.room < MIN_FREE_BYTES => u64::MAX,
                 false => growth.spare(workload.duration, 0),
@@ -78,6 +83,13 @@ impl Run {
             sleep(Duration::from_secs(least / MAX_BYTES_PER_S).clamp(MIN_INTERVAL, MAX_INTERVAL)).await;
         }
         std::future::pending().await
+    }
+
+    /// Each of a fleet's controllers keeps a copy of the record. A local run's recorders write into its folder.
+    fn machines_that_collect(&self) -> Vec<MachineName> {
+        let collects = |slot: &Slot| slot.kind == RoleKind::Controller && self.run_spec.mode == Mode::Fleet;
+        let live = self.roles.live.borrow();
+        live.iter().filter(|(slot, _)| collects(slot)).map(|(_, it)| it.instance.machine.clone()).collect()
     }
 
     /// Leaves out a machine that does not answer, which is the supervisor's concern.
@@ -110,7 +122,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_machine_keeps_room_for_its_growth_and_for_the_record_that_it_may_collect() {
-        let used = |run| DiskUse { run, record: 300, staged: 0, room: MIN_FREE_BYTES + 10_000 };
+        let used = |run| DiskUse { run, record: 900, staged: 300, room: MIN_FREE_BYTES + 10_000 };
         let growth = Growth { began: Instant::now(), first: used(1000), latest: used(2000) };
         sleep(Duration::from_secs(10)).await;
         let spare = |duration_s, whole_copy| growth.spare(Duration::from_secs(duration_s), whole_copy);

@@ -50,8 +50,9 @@ pub(crate) trait World: Send + Sync {
 
     /// Copies a file of the run's folder on another machine to `to`.
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
-    /// Copies this machine's run folder to the fleet's archive. The folder lacks the files of the `absent` machines.
-    async fn archive(&self, absent: &[MachineName]) -> Result<()>;
+    /// Copies this machine's run folder to the fleet's archive. The folder lacks the files of the `absent` machines. The run
+    /// needed that much `room` on a machine.
+    async fn archive(&self, absent: &[MachineName], room: u64) -> Result<()>;
     /// Frees the run's machines, whose agents then stop every role.
     async fn release_machines(&self) -> Result<()>;
 }
@@ -149,8 +150,8 @@ impl World for RealWorld {
         agent.download(path, to).await
     }
 
-    async fn archive(&self, absent: &[MachineName]) -> Result<()> {
-        archive::save_for(&self.context, &self.context.run_folder, absent).await.map(drop)
+    async fn archive(&self, absent: &[MachineName], room: u64) -> Result<()> {
+        archive::save_for(&self.context, &self.context.run_folder, absent, room).await.map(drop)
     }
 
     async fn release_machines(&self) -> Result<()> {

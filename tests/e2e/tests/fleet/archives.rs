@@ -125,9 +125,9 @@ async fn a_replaced_controller_can_not_spoil_the_archive() {
     let (old, new) = (controller(&fleet, &run, 0).await, controller(&fleet, &run, 1).await);
     Role::evict(&new.store, old.kind, &old.name).await.unwrap();
     write(&here.path().join("result"), "new");
-    archive::save_for(&new, here.path(), &[]).await.unwrap();
+    archive::save_for(&new, here.path(), &[], 0).await.unwrap();
     write(&here.path().join("result"), "old");
-    assert!(archive::save_for(&old, here.path(), &[]).await.is_err());
+    assert!(archive::save_for(&old, here.path(), &[], 0).await.is_err());
     assert_eq!(fetched(&red, &run, "result").await.unwrap(), "new");
 }
 
@@ -210,4 +210,22 @@ async fn a_team_fetches_what_is_left_of_its_own_run_whose_manifests_are_lost() {
     let to = fleet.folder.path("fetched");
     archive::fetch(&red, &run, &to).await.unwrap_err();
     assert_eq!(fs::read_to_string(to.join(format!("superseded/{attempt}/result"))).unwrap(), "kept");
+}
+
+/// The second run's folder stands for one whose agent died before the run ended.
+#[tokio::test]
+async fn a_run_that_is_never_archived_keeps_its_record_and_not_its_staged_files() {
+    let fleet = Fleet::up(1, 1);
+    let red = fleet.access("team-red");
+    let (run, _reservation) = admitted(&red, 1).await;
+    let folders = [&run, &RunId::random()].map(|run| fleet.data("m1").join(format!("runs/red/{run}")));
+    for folder in &folders {
+        write(&folder.join("record/frames"), "kept");
+        fs::create_dir(folder.join(".staged")).unwrap();
+    }
+    eventually("the ended run's are removed", async || !folders[1].join(".staged").exists()).await;
+    assert!(folders[0].join(".staged").exists());
+    Reservation::release(&red, &run).await.unwrap();
+    eventually("the other's are removed", async || !folders[0].join(".staged").exists()).await;
+    assert!(folders.iter().all(|folder| folder.join("record/frames").exists()));
 }

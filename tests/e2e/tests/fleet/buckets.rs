@@ -173,11 +173,11 @@ async fn an_upload_of_a_replaced_controller_that_lands_late_spoils_nothing() {
     let take_over = async {
         bucket.await_signal("holding").await;
         Role::evict(&new.store, old.kind, &old.name).await.unwrap();
-        archive::save_for(&new, new_folder.path(), &[]).await.unwrap();
+        archive::save_for(&new, new_folder.path(), &[], 0).await.unwrap();
         bucket.signal("release");
         bucket.await_signal("landed").await;
     };
-    assert!(tokio::join!(archive::save_for(&old, old_folder.path(), &[]), take_over).0.is_err());
+    assert!(tokio::join!(archive::save_for(&old, old_folder.path(), &[], 0), take_over).0.is_err());
     assert_eq!(fetched(&bucket.fleet.access("team-red"), &run, "held").await.unwrap(), "new");
 }
 

@@ -100,15 +100,40 @@ pub struct Agents {
     known: Mutex<BTreeMap<MachineName, Agent>>,
     /// Machines that answer although they are not in the fleet.
     pub former_members: Vec<Machine>,
-    /// The best keepers, in order, unless they are out of service.
-    pub preferred: Vec<MachineName>,
+    pub preference: Preference,
+}
+
+/// Which machines make the best keepers of a run.
+#[derive(Default)]
+pub struct Preference {
+    /// The free space that a keeper should have before it takes its copy.
+    pub room: u64,
+    /// The machines that have staged most of the run, in order, each with the room that it would have with none of the run's files.
+    staged: Vec<(MachineName, u64)>,
+}
+
+impl Preference {
+    /// The best keeper has the lowest.
+    fn rank(&self, machine: &MachineName, free_bytes: u64) -> (bool, usize) {
+        match self.staged.iter().position(|(name, _)| name == machine) {
+            Some(index) => (self.staged[index].1 < self.room, index),
+            None => (free_bytes < self.room, usize::MAX),
+        }
+    }
 }
 
 impl Agents {
     pub fn new(access: &Access, team: &Team, run: &RunId, controller: Option<RoleName>) -> Agents {
         let (access, team, run) = (access.clone(), team.clone(), run.clone());
-        let (known, former_members, preferred) = Default::default();
-        Agents { access, team, run, controller, known, former_members, preferred }
+        let (known, former_members, preference) = Default::default();
+        Agents { access, team, run, controller, known, former_members, preference }
+    }
+
+    /// Notes that the machine has staged most of the run, if it answers.
+    pub async fn prefer_staged(&mut self, machine: MachineName) {
+        if let Ok(disk) = async { self.agent(&machine).await?.disk_use().await }.await {
+            self.preference.staged.push((machine, disk.room.saturating_add(disk.run)));
+        }
     }
 
     async fn agent(&self, name: &MachineName) -> Result<Agent> {
@@ -138,7 +163,7 @@ impl Agents {
 
 #[async_trait]
 impl Fleet for Agents {
-    /// After the preferred ones come those that hosted the run's nodes: they are idle by now and hold no part of the record, whereas
+    /// Among those of one [rank](Preference::rank), the first are those that hosted the run's nodes: they are idle by now and hold no part of the record, whereas
     /// others may carry another run's load. Sick and drained machines come last.
     async fn machines(&self) -> Result<Vec<MachineName>> {
         let run_store = self.access.store.of_run(&self.team, &self.run);
@@ -152,8 +177,9 @@ impl Fleet for Agents {
         let mut members = Member::all(&self.access.store).await?;
         members.sort_by_cached_key(|member| {
             let is_out = !matches!(member.state(), State::Healthy | State::Degraded | State::Checking);
-            let rank = self.preferred.iter().position(|name| *name == member.machine.name);
-            (is_out, rank.unwrap_or(usize::MAX), !is_idle(&member.machine), sort_key(&member.machine))
+            let free_bytes = member.health.as_ref().map_or(0, |health| health.free_disk_bytes);
+            let rank = self.preference.rank(&member.machine.name, free_bytes);
+            (is_out, rank, !is_idle(&member.machine), sort_key(&member.machine))
         });
         let members = members.iter().map(|member| &member.machine);
         let former =
@@ -251,5 +277,20 @@ impl Fleet for Agents {
 
     async fn download(&self, machine: &MachineName, path: &RelativePath, to: &Path) -> Result<()> {
         self.agent(machine).await?.download(path, to).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_that_would_keep_room_for_the_next_run_is_a_better_keeper_than_one_that_has_staged_this_one()
+    {
+        let name = |name: &str| name.parse::<MachineName>().unwrap();
+        let preference = Preference { room: 60, staged: vec![(name("leader"), 59), (name("standby"), 60)] };
+        let mut machines = [("full", 59), ("leader", 0), ("empty", 100), ("standby", 0)];
+        machines.sort_by_key(|(machine, free_bytes)| preference.rank(&name(machine), *free_bytes));
+        assert_eq!(machines.map(|(machine, _)| machine), ["standby", "empty", "leader", "full"]);
     }
 }

@@ -161,14 +161,24 @@ pub async fn save(access: &Access, run: &RunId, folder: &Path, absent: &[Machine
     archive.save(folder, &[], Coverage::AllBut(absent.into()), None, replaced).await
 }
 
-/// As [`save`], for a controller. It fails if the controller has been replaced, or if the run is archived already.
-pub async fn save_for(context: &RoleContext, folder: &Path, absent: &[MachineName]) -> Result<Archived> {
+/// As [`save`], for a controller. It fails if the controller has been replaced, or if the run is archived already. It prefers
+/// keepers that will still have the `room` that this run needed, so that the archive keeps no machine from the next such run.
+pub async fn save_for(
+    context: &RoleContext,
+    folder: &Path,
+    absent: &[MachineName],
+    room: u64,
+) -> Result<Archived> {
     let team = context.access.credentials.team()?;
     let mut agents = Agents::new(&context.access, &team, &context.run, Some(context.name.clone()));
-    if Staging::of(folder).bytes() >= MIN_STAGED_BYTES {
-        let controllers = context.store.values(&Role::of_kind(RoleKind::Controller)).await?;
-        agents.preferred.push(context.machine.clone());
-        agents.preferred.extend(controllers.into_iter().map(|role| role.machine));
+    let staged = Staging::of(folder).bytes();
+    agents.preference.room = room.saturating_add(staged);
+    if staged >= MIN_STAGED_BYTES {
+        let mut controllers = context.store.values(&Role::of_kind(RoleKind::Controller)).await?;
+        controllers.sort_by_key(|role| role.machine != context.machine);
+        for Role { machine, .. } in controllers {
+            agents.prefer_staged(machine).await;
+        }
     }
     let archive = Archive::on(agents, &context.access.store.fenced_as(&context.store), &team, &context.run);
     archive.save_own(&context.machine, folder, absent).await

@@ -13,6 +13,7 @@ use blake3::Hash;
 use coordination::MachineName;
 use record::Record;
 use serde::{Deserialize, Serialize};
+use verdict::RunDir;
 
 use super::gather::draft_in;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, read_limited};
@@ -44,7 +45,8 @@ pub fn hash_record_and_evidence(folder: &Path) -> Result<()> {
     files.retain(|file| {
         is_under(&file.path, &[Record::FOLDER, history::evidence::FOLDER]) || is_log(&file.path)
     });
-    files.retain(|file| file.path != path());
+    let is_collected = has_whole_collected_record(folder);
+    files.retain(|file| file.path != path() && !(is_collected && is_a_recorders(&file.path)));
     write(folder, &hash_all(folder, files, &Staging::of(folder).hashes())?)
 }
 
@@ -89,10 +91,19 @@ fn checksum(files: &Manifest, lengths: &Lengths) -> Result<Hash> {
 }
 
 /// A recorder may still extend or remove its own files. The record's manifest shows whether one is needed.
-fn is_a_recorders(path: &RelativePath) -> bool {
+pub(super) fn is_a_recorders(path: &RelativePath) -> bool {
     is_under(path, &[Record::FOLDER])
         && !is_record_manifest(path)
         && path.parts().nth(1) != Some(Record::COLLECTED)
+}
+
+/// Whether a run's `folder` needs none of the recorders' own files, as it has if the controller shared a machine with one.
+/// The record's manifest is saved only once all that it lists has been collected.
+pub(super) fn has_whole_collected_record(folder: &Path) -> bool {
+    let (run_dir, result) = (RunDir::at(folder), folder.join(verdict::RESULT_FILE));
+    run_dir.record().join(Record::COLLECTED).is_dir()
+        && record::Manifest::load(&run_dir.record()).is_ok_and(|manifest| manifest.gaps.is_empty())
+        && (!result.exists() || run_dir.result().is_ok_and(|result| result.record.gaps.is_empty()))
 }
 
 impl Archive {

@@ -69,7 +69,10 @@ impl Archive {
     ) -> Result<Archived> {
         let mut absent = absent.to_vec();
         absent.extend(origin::has_joined_late(folder).then(|| machine.clone()));
-        let attempt = Attempt::begin(folder, &[WORK]).await?;
+        let is_collected = own_hashes::has_whole_collected_record(folder);
+        let is_left_out =
+            |path: &RelativePath| is_under(path, &[WORK]) || is_collected && own_hashes::is_a_recorders(path);
+        let attempt = Attempt::begin(folder, is_left_out).await?;
         let (own, files) = (folder.to_owned(), attempt.files.clone());
         // A run on a full disk must still be archived.
         if let Err(error) = blocking(move || own_hashes::write(&own, &files)).await {
@@ -88,8 +91,8 @@ impl Archive {
         result_machine: Option<MachineName>,
         replaced: Revision,
     ) -> Result<Archived> {
-        self.store_and_commit(Attempt::begin(folder, left_out).await?, coverage, result_machine, replaced)
-            .await
+        let attempt = Attempt::begin(folder, |path| is_under(path, left_out)).await?;
+        self.store_and_commit(attempt, coverage, result_machine, replaced).await
     }
 
     async fn store_and_commit(
@@ -235,10 +238,10 @@ impl Archive {
 }
 
 impl<'a> Attempt<'a> {
-    async fn begin(folder: &'a Path, left_out: &[&str]) -> Result<Attempt<'a>> {
+    async fn begin(folder: &'a Path, is_left_out: impl Fn(&RelativePath) -> bool) -> Result<Attempt<'a>> {
         let mut files = folder::list(folder, &RelativePath::default())?;
         let hashes = own_hashes::path();
-        files.retain(|file| !is_under(&file.path, left_out) && file.path != hashes);
+        files.retain(|file| !is_left_out(&file.path) && file.path != hashes);
         // A reader looks for no folders in a copy that has the note.
         if !files.iter().all(|file| is_at_top(&file.path)) {
             files.retain(|file| !is_under(&file.path, &[TRIMMED]));

@@ -259,3 +259,13 @@ pub fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
     let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;
     Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn known_bug_kn_63_the_default_reserve_of_a_large_disk_holds_a_night() {
+        assert!(Space { total: 1 << 40, ..Space::default() }.reserve(None) >= 27_000_000_000);
+    }
+}

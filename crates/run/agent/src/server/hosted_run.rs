@@ -191,7 +191,9 @@ impl HostedRun {
                 return Ok(());
             }
             folder::take_back(&run)?;
-            guard.remove(Staging::of(&run).folder())?;
+            if folders.is_fleet() {
+                guard.remove(Staging::of(&run).folder())?;
+            }
             guard.check(&cache.folder)?;
             cache.prune()
         })

@@ -712,7 +712,7 @@ impl crate::world::World for Process {
         Ok(fs::copy(path.under(&self.fleet.run_folder(source)), to).map(drop)?)
     }
 
-    async fn archive(&self, _absent: &[coordination::MachineName]) -> Result<()> {
+    async fn archive(&self, _absent: &[coordination::MachineName], _room: u64) -> Result<()> {
         sleep(Duration::from_millis(200)).await;
         Ok(())
     }

@@ -568,3 +568,14 @@ async fn a_file_that_a_silent_keeper_may_have_beside_a_trimmed_copy_is_not_calle
     let missing = simulation.peek().await.0.missing;
     assert!(matches!(&missing[..], [why] if why.contains("lacks record/frames; m1 may have")), "{missing:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_copy_whose_note_can_not_be_read_is_not_copied_as_a_whole_one() {
+    let (simulation, archived) = pruned().await;
+    archived.keepers.iter().for_each(|keeper| simulation.trim(keeper, &archived));
+    let archive = simulation.world.archive();
+    *simulation.world.lost_reads.lock() = Some(crate::archive::TRIMMED);
+    simulation.world.keeper(&archive, simulation.machine(2)).restore(Depth::Contents).await.unwrap();
+    *simulation.world.lost_reads.lock() = None;
+    assert_eq!(simulation.peek().await.0.missing, [""; 0]);
+}

@@ -35,6 +35,8 @@ pub struct World {
     pub rng: Mutex<StdRng>,
     /// Every file that has been stored by an upload.
     pub uploads: Mutex<Vec<(MachineName, RelativePath)>>,
+    /// The reads of names that end with this fail.
+    pub lost_reads: Mutex<Option<&'static str>>,
     root: TempDir,
     locks: [tokio::sync::Mutex<()>; MACHINES],
     /// Uploads that failed for their sender, and are yet to be stored.
@@ -62,6 +64,7 @@ impl World {
             faults: Mutex::default(),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
             uploads: Mutex::default(),
+            lost_reads: Mutex::default(),
             root: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             locks: Default::default(),
             late: Mutex::default(),
@@ -196,6 +199,7 @@ impl Fleet for Arc<World> {
 
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
         self.call(machine).await?;
+        ensure!(!self.lost_reads.lock().is_some_and(|end| name.as_str().ends_with(end)), "the read was lost");
         read_limited(&name.in_archive(&self.archive_folder(machine)), max_bytes)
     }
 

@@ -116,6 +116,19 @@ async fn a_dead_runs_staged_files_are_not_fetched() {
     assert!(!Staging::of(simulation.peek().await.1.path()).folder().exists());
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_files_of_a_recorder_beside_the_leader_are_archived_only_if_the_record_has_a_gap() {
+    for gaps in [vec![], vec![record::Gap::anywhere("frames were lost")]] {
+        let (simulation, has_gap) = (staged_on_both(0, false), !gaps.is_empty());
+        let (leader, frames) = (simulation.machine(0), "record/recorder-0/frames");
+        let folder = simulation.world.run_folder(leader);
+        write(&folder.join(frames), "the same frames");
+        record::Manifest { gaps, ..Default::default() }.save(&folder.join("record")).unwrap();
+        let archived = simulation.world.archive().save_own(leader, &folder, &[]).await.unwrap();
+        assert_eq!(simulation.copy_on(leader, &archived).join(frames).exists(), has_gap);
+    }
+}
+
 #[test]
 fn a_draft_that_another_process_has_changed_is_not_staged() {
     let folder = tempfile::tempdir().unwrap();
