@@ -42,6 +42,8 @@ impl Run {
             found => found,
         };
         let Some(spare) = spare else { return Ok(None) };
-        self.machines.readmit(spare, Vec::new(), &layout, &self.run_spec).await.map(Some)
+        let place = self.machines.readmit(spare, Vec::new(), &layout, &self.run_spec).await?;
+        // A checker does not use the private network, and the other agents take no peer that their grant did not name.
+        Ok(Some(Place { tunnel: None, ..place }))
     }
 }
