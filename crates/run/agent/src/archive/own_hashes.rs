@@ -13,9 +13,11 @@ use blake3::Hash;
 use coordination::MachineName;
 use record::Record;
 use serde::{Deserialize, Serialize};
+use verdict::RunDir;
 
 use super::gather::draft_in;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, read_limited};
+use super::staging::{StagedHashes, Staging};
 use super::{
     Archive, Manifest, hash_of, is_log, is_record_manifest, is_under, is_under_in_any_segment, replace,
 };
@@ -43,9 +45,22 @@ pub fn hash_record_and_evidence(folder: &Path) -> Result<()> {
     files.retain(|file| {
         is_under(&file.path, &[Record::FOLDER, history::evidence::FOLDER]) || is_log(&file.path)
     });
-    files.retain(|file| file.path != path());
-    let hash = |file: FileInfo| Ok((file.clone(), hash_of(&file.path.under(folder), file.bytes)?));
-    write(folder, &files.into_iter().map(hash).collect::<Result<Vec<_>>>()?)
+    let is_collected = has_whole_collected_record(folder);
+    files.retain(|file| file.path != path() && !(is_collected && is_a_recorders(&file.path)));
+    write(folder, &hash_all(folder, files, &Staging::of(folder).hashes())?)
+}
+
+/// Reads only those of the `files` of a run's `folder` that were not `staged`.
+pub(super) fn hash_all(
+    folder: &Path,
+    files: Vec<FileInfo>,
+    staged: &StagedHashes,
+) -> Result<Vec<(FileInfo, Hash)>> {
+    let hash = |file: FileInfo| {
+        let hash = staged.of(&file, folder).map_or_else(|| hash_of(&file.path.under(folder), file.bytes), Ok);
+        Ok((file.clone(), hash.with_context(|| format!("can't read {}", file.path))?))
+    };
+    files.into_iter().map(hash).collect()
 }
 
 /// Writes the hashes of these `files` of a run's `folder`.
@@ -76,10 +91,19 @@ fn checksum(files: &Manifest, lengths: &Lengths) -> Result<Hash> {
 }
 
 /// A recorder may still extend or remove its own files. The record's manifest shows whether one is needed.
-fn is_a_recorders(path: &RelativePath) -> bool {
+pub(super) fn is_a_recorders(path: &RelativePath) -> bool {
     is_under(path, &[Record::FOLDER])
         && !is_record_manifest(path)
         && path.parts().nth(1) != Some(Record::COLLECTED)
+}
+
+/// Whether a run's `folder` needs none of the recorders' own files, as it has if the controller shared a machine with one.
+/// The record's manifest is saved only once all that it lists has been collected.
+pub(super) fn has_whole_collected_record(folder: &Path) -> bool {
+    let (run_dir, result) = (RunDir::at(folder), folder.join(verdict::RESULT_FILE));
+    run_dir.record().join(Record::COLLECTED).is_dir()
+        && record::Manifest::load(&run_dir.record()).is_ok_and(|manifest| manifest.gaps.is_empty())
+        && (!result.exists() || run_dir.result().is_ok_and(|result| result.record.gaps.is_empty()))
 }
 
 impl Archive {
