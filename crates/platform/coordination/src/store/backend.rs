@@ -29,7 +29,7 @@ pub trait Backend: Send + Sync {
     async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error>;
 
     /// Returns once something in `span` has changed after `revision`, or sooner.
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error>;
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error>;
 
     async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error>;
 
@@ -47,7 +47,15 @@ pub trait Backend: Send + Sync {
     async fn expire_leases(&self);
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// How [`Backend::await_change`] has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waited {
+    MayHaveChanged,
+    /// The caller may wait again without reading. Only a store whose reads are dear takes the trouble to say so.
+    Unchanged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Span {
     Key(String),
     Prefix(String),

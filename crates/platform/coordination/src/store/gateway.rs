@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write};
+use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Waited, Write};
 use super::key::ROOT;
 use super::lease_owners::LeaseOwners;
 use super::{Backend, Coordinator, Error, LeaseId, Revision};
@@ -85,7 +85,7 @@ rpc::requests! {
     Read => Result<Snapshot, Error>;
     ListTeams => Result<Vec<Team>, Error>;
     Apply => Result<Option<Revision>, Error>;
-    AwaitChange => Result<(), Error>, within QUIET_LIMIT.saturating_mul(2);
+    AwaitChange => Result<Waited, Error>, within QUIET_LIMIT.saturating_mul(2);
     GrantLease => Result<LeaseId, Error>;
     RenewLease => Result<bool, Error>;
     RevokeLease => Result<(), Error>;
@@ -256,7 +256,7 @@ impl Backend for Gateways {
         self.call(Apply(batch.clone())).await
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         self.call(AwaitChange(span.clone(), revision)).await
     }
 

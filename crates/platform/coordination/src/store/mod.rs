@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use self::backend::{Condition, RETRY_PAUSE, Snapshot, Span};
+use self::backend::{Condition, RETRY_PAUSE, Snapshot, Span, Waited};
 use self::key::ROOT;
 use self::transaction::Receipt;
 use crate::{ActiveTime, RunId};
@@ -40,9 +40,11 @@ pub use transaction::Transaction;
 const MAX_PAGE_DEPTH: usize = 16;
 /// After this many reads in a row at an earlier revision, a watch believes them: etcd was restored from a backup.
 const STALE_READS: usize = 3;
-/// A watch waits for changes only after a read that is this recent. To wait from an old revision, etcd scans every later
-/// write of the whole fleet, and serves nothing else meanwhile.
-const MAX_READ_AGE: Duration = Duration::from_millis(100);
+/// A watch waits for changes only if its state was known to be current this recently. Otherwise etcd may have been restored
+/// meanwhile, and the state's revision would mean nothing.
+const MAX_STATE_AGE: Duration = Duration::from_millis(100);
+/// A watch reads this often even if it is told that nothing has changed, since etcd has had bugs that lose events.
+const REREAD_INTERVAL: Duration = Duration::from_secs(60);
 /// Long enough for an election in etcd, and short enough for a command that someone waits for.
 const DEFAULT_OUTAGE_LIMIT: Duration = Duration::from_secs(30);
 
@@ -317,6 +319,8 @@ pub struct Watch<T> {
     parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     seen: Option<Snapshot>,
     last_read: Instant,
+    /// When the state was last read, or said to be unchanged.
+    confirmed: Instant,
     stale_reads: usize,
 }
 
@@ -326,7 +330,8 @@ impl<T> Watch<T> {
         span: Span,
         parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     ) -> Self {
-        Self { store, span, parse, seen: None, last_read: Instant::now(), stale_reads: 0 }
+        let now = Instant::now();
+        Self { store, span, parse, seen: None, last_read: now, confirmed: now, stale_reads: 0 }
     }
 
     /// The first call returns the present state, and each later one waits for a newer state.
@@ -334,14 +339,22 @@ impl<T> Watch<T> {
     pub async fn next(&mut self) -> Result<T, Error> {
         loop {
             if let Some(seen) = &self.seen
-                && self.last_read.elapsed() <= MAX_READ_AGE
-                && self.store.backend.await_change(&self.span, seen.revision).await.is_err()
+                && self.confirmed.elapsed() <= MAX_STATE_AGE
             {
-                // If the error persists, the next read reports it.
-                sleep(RETRY_PAUSE).await;
+                match self.store.backend.await_change(&self.span, seen.revision).await {
+                    Ok(Waited::Unchanged)
+                        if self.stale_reads == 0 && self.last_read.elapsed() < REREAD_INTERVAL =>
+                    {
+                        self.confirmed = Instant::now();
+                        continue;
+                    }
+                    Ok(_) => {}
+                    // If the error persists, the next read reports it.
+                    Err(_) => sleep(RETRY_PAUSE).await,
+                }
             }
             let now = self.store.read(&self.span).await?;
-            self.last_read = Instant::now();
+            (self.last_read, self.confirmed) = (Instant::now(), Instant::now());
             let is_stale = self.seen.as_ref().is_some_and(|seen| now.revision < seen.revision);
             self.stale_reads = if is_stale { self.stale_reads + 1 } else { 0 };
             match &mut self.seen {

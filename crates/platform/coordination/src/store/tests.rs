@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::backend::{Batch, Snapshot, Span};
+use super::backend::{Batch, Snapshot, Span, Waited};
 use super::embedded::Embedded;
 use super::{Backend, Coordinator, Error, Key, LeaseId, Revision};
 
@@ -47,7 +47,7 @@ impl Backend for Lossy {
         Err(Error::Unavailable("lost".into()))
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         let lag = self.store.read(span).await?.revision.0 - revision.0;
         let longest = lag.max(*self.longest_lag.lock().unwrap());
         *self.longest_lag.lock().unwrap() = longest;
@@ -132,7 +132,7 @@ impl Backend for Swappable {
         self.now().apply(batch).await
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         self.now().await_change(span, revision).await
     }
 
@@ -189,4 +189,60 @@ async fn a_watch_that_is_often_cancelled_never_waits_from_an_old_revision() {
     written.put(&NUMBER, &7).await.unwrap();
     assert_eq!(watch.next().await.unwrap().unwrap().value, 7);
     assert_eq!(*link.longest_lag.lock().unwrap(), 0);
+}
+
+/// A store that counts its reads, and whose watches lose every event.
+#[derive(Clone)]
+struct Quiet {
+    store: Embedded,
+    reads: Arc<Mutex<u32>>,
+}
+
+#[async_trait]
+impl Backend for Quiet {
+    fn reopen(&self) -> Arc<dyn Backend> {
+        Arc::new(self.clone())
+    }
+
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
+        *self.reads.lock().unwrap() += 1;
+        self.store.read(span).await
+    }
+
+    async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {
+        self.store.apply(batch).await
+    }
+
+    async fn await_change(&self, _: &Span, _: Revision) -> Result<Waited, Error> {
+        tokio::time::sleep(super::backend::QUIET_LIMIT).await;
+        Ok(Waited::Unchanged)
+    }
+
+    async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
+        self.store.grant(ttl).await
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
+        self.store.renew(lease).await
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        self.store.revoke(lease).await
+    }
+
+    async fn expire_leases(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_watch_reads_once_a_minute_and_so_finds_a_change_that_it_was_not_told_of() {
+    let backend = Quiet { store: Embedded::new(), reads: Arc::default() };
+    let store = Coordinator::on(backend.clone());
+    let mut watch = store.watch(&NUMBER);
+    assert_eq!(watch.next().await.unwrap(), None);
+    let write = async {
+        tokio::time::sleep(Duration::from_secs(570)).await;
+        store.put(&NUMBER, &7).await.unwrap();
+    };
+    let (found, ()) = tokio::join!(watch.next(), write);
+    assert_eq!((found.unwrap().unwrap().value, *backend.reads.lock().unwrap()), (7, 11));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coordination::backend::{Backend, Batch, Snapshot, Span};
+use coordination::backend::{Backend, Batch, Snapshot, Span, Waited};
 use coordination::{
     Claim, Coordinator, Drain, Error, LeaseId, Machine, Needs, Queue, Revision, RunId, Team, Turn,
 };
@@ -136,7 +136,7 @@ impl Backend for DrainsFirst {
         self.0.backend().apply(batch).await
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         self.0.backend().await_change(span, revision).await
     }
 

@@ -3,9 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coordination::{Coordinator, Dir, Key, Lease, LeaseId};
+use coordination::backend::{Backend, Span, Waited};
+use coordination::{Coordinator, Dir, Key, Lease, LeaseId, Revision};
 use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use rpc::{Dialer, Identity};
 use tokio::time::{sleep, timeout};
@@ -296,4 +298,43 @@ async fn an_agent_that_alone_notices_a_restore_late_ends_no_later_lease() {
     let new = restarted.grant(NEVER).await.unwrap();
     restarted.backend().revoke(old).await.unwrap();
     assert_eq!((renew(&late, old).await, renew(&restarted, new).await), (false, true));
+}
+
+/// Waits as a watch does, until it is spared a read. Returns the revision that it last read.
+async fn until_unchanged(backend: &dyn Backend, span: &Span) -> Revision {
+    let wait = async {
+        loop {
+            if let Ok(read) = backend.read(span).await
+                && matches!(backend.await_change(span, read.revision).await, Ok(Waited::Unchanged))
+            {
+                return read.revision;
+            }
+        }
+    };
+    timeout(Duration::from_secs(120), wait).await.expect("a quiet watch still polls")
+}
+
+#[tokio::test]
+async fn a_watch_is_spared_its_read_only_while_etcd_answers_and_nothing_has_changed() {
+    let mut etcd = Etcd::start(1);
+    let (store, span) = (without_sweeper(&etcd), Span::Key("/faultline/count".into()));
+    let backend = store.backend();
+    let is_spared =
+        async |revision| matches!(backend.await_change(&span, revision).await, Ok(Waited::Unchanged));
+    store.put(&COUNT, &0).await.unwrap();
+    restart(&mut etcd, BACK_UP).await;
+
+    let before = until_unchanged(&*backend, &span).await;
+    store.delete(&COUNT).await.unwrap();
+    assert!(!is_spared(before).await, "the key was deleted");
+
+    let deleted = until_unchanged(&*backend, &span).await;
+    let pid = Pid::from_raw(etcd.cluster.pid(0).unwrap().cast_signed());
+    kill(pid, Signal::SIGSTOP).unwrap();
+    waitpid(pid, Some(WaitPidFlag::WUNTRACED)).unwrap();
+    assert!(!is_spared(deleted).await, "the member is frozen");
+
+    restart(&mut etcd, RESTORE).await;
+    store.get(&COUNT).await.unwrap();
+    assert!(!is_spared(deleted).await, "the key is back, at an earlier revision");
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coordination::backend::{Backend, Batch, QUIET_LIMIT, Snapshot, Span};
+use coordination::backend::{Backend, Batch, QUIET_LIMIT, Snapshot, Span, Waited};
 use coordination::{Coordinator, Error, Key, LeaseId, Revision, RoleName};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -382,7 +382,7 @@ impl Backend for Endpoint {
         self.ask_store("apply", STORE_CALL_TIMEOUT, apply).await
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         let store = self.network.store.backend();
         let changed = async {
             loop {
@@ -394,7 +394,7 @@ impl Backend for Endpoint {
             }
         };
         timeout(QUIET_LIMIT, changed).await.ok();
-        Ok(())
+        Ok(Waited::MayHaveChanged)
     }
 
     async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use tokio::time::{sleep, timeout};
 
 use self::table::Table;
-use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span};
+use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Waited};
 use super::{Backend, Error, LeaseId, Revision};
 use crate::watch;
 
@@ -51,10 +51,10 @@ impl Backend for Embedded {
         self.change(|table| table.apply(batch.clone()))
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
         let mut table = self.0.subscribe();
         timeout(QUIET_LIMIT, table.wait_for(|table| table.may_have_changed(span, revision))).await.ok();
-        Ok(())
+        Ok(Waited::MayHaveChanged)
     }
 
     async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {

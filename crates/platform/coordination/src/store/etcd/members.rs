@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, Shared, select_ok};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rpc::{Dialer, Identity};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 
@@ -35,6 +35,8 @@ pub struct Members {
     connections: Mutex<Vec<Option<Connection>>>,
     /// Also counts those of every reopened handle.
     connections_made: Arc<AtomicU64>,
+    /// The member that last answered this handle or a reopened one, and when it was asked. A failure clears it.
+    last_answer: Arc<Mutex<Option<(usize, Instant)>>>,
     choice: Mutex<Choice>,
 }
 
@@ -53,12 +55,23 @@ impl Members {
         let member = rand::random_range(0..addresses.len().max(1));
         let choice = Choice { member, failures_in_a_row: 0, has_answered: false, generation: 0 };
         let (connections, connections_made) = (vec![None; addresses.len()].into(), Arc::default());
-        Self { connections, connections_made, addresses, dialer, choice: choice.into() }
+        Self {
+            connections,
+            connections_made,
+            last_answer: Arc::default(),
+            addresses,
+            dialer,
+            choice: choice.into(),
+        }
     }
 
+    /// The new handle tries this one's member first.
     pub fn reopen(&self) -> Self {
-        let connections_made = self.connections_made.clone();
-        Self { connections_made, ..Self::new(self.addresses.clone(), self.dialer.clone()) }
+        let (connections_made, last_answer) = (self.connections_made.clone(), self.last_answer.clone());
+        let new =
+            Self { connections_made, last_answer, ..Self::new(self.addresses.clone(), self.dialer.clone()) };
+        new.choice.lock().member = self.choice.lock().member;
+        new
     }
 
     /// A connection is counted before any call uses it.
@@ -66,19 +79,40 @@ impl Members {
         self.connections_made.load(Ordering::SeqCst)
     }
 
+    /// Whether the `member` has shown that it has every write from before `since`.
+    pub fn has_answered(&self, member: usize, since: Instant) -> bool {
+        self.last_answer.lock().is_some_and(|(answered, asked)| answered == member && asked >= since)
+    }
+
+    /// The `call` must be linearizable.
     pub async fn attempt<T, F>(&self, call: impl FnOnce(Client) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Status>>,
+    {
+        let asked = Instant::now();
+        let (member, reply) = self.attempt_at_any(call).await?;
+        *self.last_answer.lock() = Some((member, asked));
+        Ok(reply)
+    }
+
+    /// For a `call` that a stale member may answer. Also returns which member did.
+    pub async fn attempt_at_any<T, F>(&self, call: impl FnOnce(Client) -> F) -> Result<(usize, T), Error>
     where
         F: Future<Output = Result<T, Status>>,
     {
         let before = *self.choice.lock();
         let wait = WAITS[before.failures_in_a_row.min(WAITS.len() - 1)];
-        let attempt = async { call(self.client(before).await?).await.map_err(interpret) };
+        let attempt = async {
+            let (member, client) = self.client(before).await?;
+            Ok((member, call(client).await.map_err(interpret)?))
+        };
         let late = |_| Err(Error::Unavailable(format!("etcd did not answer within {wait:?}")));
         let outcome = timeout(wait, attempt).await.unwrap_or_else(late);
 
         let mut choice = self.choice.lock();
         match outcome {
             Err(Error::Unavailable(_)) if choice.generation == before.generation => {
+                *self.last_answer.lock() = None;
                 *choice = Choice {
                     member: (choice.member + 1) % self.addresses.len(),
                     failures_in_a_row: choice.failures_in_a_row + 1,
@@ -92,12 +126,12 @@ impl Members {
         outcome
     }
 
-    async fn client(&self, before: Choice) -> Result<Client, Error> {
+    async fn client(&self, before: Choice) -> Result<(usize, Client), Error> {
         if self.addresses.is_empty() {
             return Err(Error::Refused("no member of etcd was named".into()));
         }
         if before.has_answered {
-            return self.connection(before.member).await;
+            return Ok((before.member, self.connection(before.member).await?));
         }
         let race = (0..self.addresses.len()).map(|place| {
             let member = (before.member + place) % self.addresses.len();
@@ -108,7 +142,7 @@ impl Members {
         if choice.generation == before.generation {
             (choice.member, choice.has_answered) = (member, true);
         }
-        Ok(client)
+        Ok((member, client))
     }
 
     /// Succeeds if the member answers and knows of a leader. The connection is discarded only if it is

@@ -10,6 +10,7 @@
 mod marker;
 mod members;
 mod sweeper;
+mod watches;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,13 +20,14 @@ use async_trait::async_trait;
 use etcd::kv::{self, Compare, Request, Txn};
 use etcd::{Method, lease};
 use rpc::{Dialer, Team};
-use tokio::time::timeout;
 
 use self::marker::Marker;
 use self::members::Members;
-use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Stored, Write};
+use self::watches::Watches;
+use super::backend::{Batch, Snapshot, Span, Stored, Waited, Write};
 use super::key::ROOT;
 use super::{Backend, Error, LeaseId, Revision};
+use crate::watch;
 
 /// The prefix of the heartbeat keys: one for each lease, named by its id. Each holds the TTL in milliseconds,
 /// or [`ENDED`].
@@ -36,19 +38,21 @@ const ENDED: &str = "0";
 const RESTORED: &str = "/faultline/leases/restored";
 /// The same key, within the whole coordination store.
 pub(crate) const LAST_RESTORE: super::Key<()> = super::Key::new("leases/restored");
-/// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
-const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;
 
 pub struct Etcd {
     members: Members,
     /// Shared with every reopened handle, so that the renewals of an agent's lease check all of its writes.
     marker: Arc<Marker>,
+    /// The sweeper's progress key, as the latest renewal through this handle or a reopened one found it.
+    progress: watch::Sender<Option<Stored>>,
+    watches: Watches,
 }
 
 impl Etcd {
     pub fn new(members: Vec<SocketAddr>, dialer: Dialer) -> Self {
-        Self { members: Members::new(members, dialer), marker: Arc::new(Marker::new()) }
+        let (progress, watches) = Default::default();
+        Self { members: Members::new(members, dialer), marker: Arc::new(Marker::new()), progress, watches }
     }
 
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Error> {
@@ -66,8 +70,16 @@ impl Etcd {
             ..Default::default()
         };
         let compare = vec![Compare::holds_other_than(&*key, ENDED)];
-        let success = vec![Request::Put(beat).into(), read_step(&key), read_step(RESTORED)];
+        let success = vec![
+            Request::Put(beat).into(),
+            read_step(&key),
+            read_step(RESTORED),
+            read_step(sweeper::PROGRESS),
+        ];
         let reply = self.write(Txn { compare, success, failure: Vec::new() }).await?;
+        if reply.succeeded {
+            self.progress.send_replace(reply.found(sweeper::PROGRESS).cloned().map(stored));
+        }
         match reply.found(&key).zip(reply.found(RESTORED)) {
             Some((beat, restored)) if beat.create_revision < restored.mod_revision => {
                 self.revoke(lease).await.map(|()| false)
@@ -80,7 +92,8 @@ impl Etcd {
 #[async_trait]
 impl Backend for Etcd {
     fn reopen(&self) -> Arc<dyn Backend> {
-        Arc::new(Self { members: self.members.reopen(), marker: self.marker.clone() })
+        let (marker, progress) = (self.marker.clone(), self.progress.clone());
+        Arc::new(Self { members: self.members.reopen(), marker, progress, watches: Watches::default() })
     }
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
@@ -118,25 +131,8 @@ impl Backend for Etcd {
         Ok(reply.succeeded.then_some(Revision(reply.header.revision)))
     }
 
-    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
-        let (key, range_end) = range(span);
-        let watch =
-            kv::Watch::create(kv::Watched { key, range_end, start_revision: revision.0.saturating_add(1) });
-        let open =
-            |client: etcd::Client| async move { client.with_reply_limit(MAX_CHANGE_BYTES).open(watch).await };
-        let mut changes = self.members.attempt(open).await?;
-        let first_change = async {
-            while changes.message().await?.is_some_and(|change| change.events.is_empty() && !change.canceled)
-            {
-            }
-            Ok::<_, etcd::Status>(())
-        };
-        let waited = timeout(QUIET_LIMIT, first_change).await.unwrap_or(Ok(()));
-        match waited {
-            // Only a change makes a reply that long.
-            Err(status) if status.code() == etcd::Code::OutOfRange => Ok(()),
-            waited => waited.map_err(|status| Error::Unavailable(status.message().into())),
-        }
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<Waited, Error> {
+        self.wait_on_stream(span, revision).await
     }
 
     async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
@@ -211,6 +207,7 @@ mod tests {
     use std::net::Ipv4Addr;
 
     use rpc::{Authority, Identity};
+    use tokio::time::timeout;
 
     use super::*;
     use crate::EtcdCluster;

@@ -12,16 +12,17 @@ use std::time::Duration;
 
 use etcd::kv::Compact;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
 use super::marker::MARKERS;
 use super::{ENDED, Etcd, HEARTBEATS, RESTORED};
 use crate::store::backend::{Batch, Condition, Span, Stored, Write};
 use crate::store::{Backend, Error, LeaseId, Revision};
+use crate::timeouts::AGENT_LEASE_TTL;
 
 /// The key that the sweeper rewrites in each round. It holds the number of leases.
-const PROGRESS: &str = "/faultline/sweeper";
+pub const PROGRESS: &str = "/faultline/sweeper";
 /// Written once by each sweeper. Unlike the progress key's revision, its revision stays known when a round's
 /// reply is lost.
 const OWNER: &str = "/faultline/sweeper-owner";
@@ -31,8 +32,10 @@ const GRACE_PER_ERROR: Duration = Duration::from_millis(1500);
 const MAX_GRACE: Duration = Duration::from_secs(5);
 const ROUND: Duration = Duration::from_millis(400);
 const TAKEOVER_DELAY: Duration = Duration::from_millis(1500);
-/// Standby sweepers poll less often as the number of leases, and so of agents, grows.
-const POLL_INTERVAL_PER_LEASE: Duration = Duration::from_millis(20);
+/// Each renewal of a lease reads the progress key too. A standby reads it by itself only if it has had none for this long.
+const RENEWAL_TIMEOUT: Duration = AGENT_LEASE_TTL.checked_div(4).unwrap();
+/// After a stall of etcd every agent may find the progress key unchanged. At most about this many then try to take over.
+const CONTENDERS: u32 = 64;
 /// Every renewal leaves an old version behind in etcd. This many are kept, for watches that lag.
 const REVISIONS_KEPT: i64 = 50_000;
 /// A marker that is this many revisions old is taken for that of a dead agent. That is an hour on 1,000 busy machines.
@@ -49,16 +52,24 @@ pub async fn serve(etcd: &Etcd) {
     }
 }
 
+/// Takes over once the progress key has stopped changing.
 async fn stand_by(etcd: &Etcd) -> Result<(), Error> {
-    let look = async || Ok::<_, Error>(etcd.read(&Span::Key(PROGRESS.into())).await?.stored.pop());
-    let Some(before) = look().await? else { return Sweeper::take_over(etcd, Revision::ABSENT).await };
-    sleep(TAKEOVER_DELAY).await;
-    if look().await?.as_ref() == Some(&before) {
-        return Sweeper::take_over(etcd, before.revision).await;
+    let read = async || Ok::<_, Error>(etcd.read(&Span::Key(PROGRESS.into())).await?.stored.pop());
+    let (mut last, mut since, mut renewals) = (read().await?, Instant::now(), etcd.progress.subscribe());
+    while let Some(before) = &last {
+        let now = match timeout(RENEWAL_TIMEOUT, renewals.changed()).await {
+            Ok(Ok(())) => renewals.borrow_and_update().clone(),
+            _ => read().await?,
+        };
+        let leases: u32 = before.parse()?.value;
+        if now != last {
+            (last, since) = (now, Instant::now());
+        } else if since.elapsed() >= TAKEOVER_DELAY && rand::random_ratio(CONTENDERS, leases.max(CONTENDERS))
+        {
+            break;
+        }
     }
-    let leases: u32 = before.parse()?.value;
-    sleep((POLL_INTERVAL_PER_LEASE * leases).mul_f64(rand::random_range(0.0..2.0))).await;
-    Ok(())
+    Sweeper::take_over(etcd, last.map_or(Revision::ABSENT, |progress| progress.revision)).await
 }
 
 struct Sweeper<'a> {

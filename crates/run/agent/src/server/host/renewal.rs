@@ -4,9 +4,11 @@
 //! record. That holds from a controller's first moment, so a renewal follows its registration without waiting for the next round.
 
 use std::convert::Infallible;
+use std::pin::pin;
 
 use coordination::timeouts::{LEADERLESS_LIMIT, MAX_SILENCE};
 use coordination::{Claim, Coordinator, Entry, Role, RoleKind};
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -18,12 +20,15 @@ pub async fn keep_renewing<F: Future<Output = anyhow::Result<bool>>>(
 ) -> Infallible {
     let run_store = || store().of_run(&claim.value.team, &claim.value.run);
     let controllers = Role::of_kind(RoleKind::Controller);
-    let mut registrations = run_store().watch_dir(&controllers);
+    // A stream keeps its wait when it loses the race below. A watch that is cancelled reads again.
+    let mut registrations = pin!(stream::unfold(run_store().watch_dir(&controllers), |mut watch| async {
+        Some((watch.next().await, watch))
+    }));
     let mut allows_for_freeze = false;
     loop {
         tokio::select! {
             () = sleep(Claim::TTL / 8) => {}
-            Ok(_) = registrations.next() => {}
+            Some(Ok(_)) = registrations.next() => {}
         }
         let renewal = async {
             let ttl = Claim::TTL + LEADERLESS_LIMIT;
