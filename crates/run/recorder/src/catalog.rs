@@ -15,8 +15,9 @@ pub struct Catalog {
 
 impl Catalog {
     pub async fn read(world: &dyn World) -> anyhow::Result<Catalog> {
-        let mut catalog = Catalog { published: world.published().await?, ..Catalog::default() };
-        for slot in world.slots().await? {
+        let (published, slots) = world.catalog().await?;
+        let mut catalog = Catalog { published, ..Catalog::default() };
+        for slot in slots {
             match slot {
                 Slot::Stream(listing) => catalog.listings.push(listing),
                 Slot::End => catalog.ended = true,

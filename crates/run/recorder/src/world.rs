@@ -22,13 +22,11 @@ pub trait World: Send + Sync {
     /// The roles that hold a lease. One that has left this list never returns.
     fn live(&self, kind: RoleKind) -> BoxFuture<'_, Result<Vec<Role>>>;
 
-    /// The catalog's slots, in order of their numbers.
-    fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>>;
+    /// The published positions, and the catalog's slots in order of their numbers, as of then or later.
+    fn catalog(&self) -> BoxFuture<'_, Result<(Published, Vec<Slot>)>>;
 
     /// Compare and write. After an error it may have happened or not.
     fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>>;
-
-    fn published(&self) -> BoxFuture<'_, Result<Published>>;
 
     /// Raises the published positions. It never lowers one.
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>>;
@@ -55,6 +53,8 @@ pub async fn ask(world: &dyn World, recorder: &Role, request: Request, limit: Du
     answer.with_context(|| format!("{} did not answer within {limit:?}", recorder.name))?
 }
 
+/// Holds the two below, and little else. Every checker reads it five times a second, so that takes one request.
+const RECORD: Dir<serde_json::Value> = Dir::new("record");
 const SLOTS: Dir<Slot> = Dir::new("record/streams");
 const PUBLISHED: Key<Published> = Key::new("record/published");
 
@@ -109,8 +109,20 @@ impl World for RealWorld {
         .boxed()
     }
 
-    fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>> {
-        async { Ok(self.store.values(&SLOTS).await?) }.boxed()
+    fn catalog(&self) -> BoxFuture<'_, Result<(Published, Vec<Slot>)>> {
+        async {
+            let (mut published, mut slots) = (Published::new(), Vec::new());
+            for (name, entry) in self.store.list(&RECORD).await? {
+                let malformed = || format!("the value at record/{name} is malformed");
+                if name == "published" {
+                    published = serde_json::from_value(entry.value).with_context(malformed)?;
+                } else if name.starts_with("streams/") {
+                    slots.push(serde_json::from_value(entry.value).with_context(malformed)?);
+                }
+            }
+            Ok((published, slots))
+        }
+        .boxed()
     }
 
     fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
@@ -120,10 +132,6 @@ impl World for RealWorld {
             Ok(self.store.update(&key, |found| (found == old).then(|| new.clone())).await?.is_some())
         }
         .boxed()
-    }
-
-    fn published(&self) -> BoxFuture<'_, Result<Published>> {
-        async { Ok(self.store.value(&PUBLISHED).await?.unwrap_or_default()) }.boxed()
     }
 
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>> {

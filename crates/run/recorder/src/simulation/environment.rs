@@ -207,8 +207,12 @@ impl World for ProcessView {
         self.in_store(move |state| state.leases.values().filter(|role| role.kind == kind).cloned().collect())
     }
 
-    fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>> {
-        self.in_store(|state| state.slots.clone())
+    fn catalog(&self) -> BoxFuture<'_, Result<(Published, Vec<Slot>)>> {
+        async {
+            let published = self.in_store(|state| state.published.clone()).await?;
+            Ok((published, self.in_store(|state| state.slots.clone()).await?))
+        }
+        .boxed()
     }
 
     fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
@@ -222,10 +226,6 @@ impl World for ProcessView {
             }
             true
         })
-    }
-
-    fn published(&self) -> BoxFuture<'_, Result<Published>> {
-        self.in_store(|state| state.published.clone())
     }
 
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>> {
