@@ -18,7 +18,7 @@ use crate::{Action, Condition, NodeSpec, SandboxSpec};
 
 const CHUNK: usize = 64 << 10;
 
-/// The first message. For a FUSE disk it comes with a socket to the daemon.
+/// The first message. It comes with a socket on which to announce exits, and for a FUSE disk with one to the daemon.
 #[derive(Serialize, Deserialize)]
 pub struct InitConfig {
     pub sandbox: SandboxSpec,

@@ -29,6 +29,7 @@ mod host_interference;
 mod image_modes;
 mod inside;
 mod isolation;
+mod kernel_file;
 mod launcher;
 mod metering;
 mod mirror;

@@ -71,6 +71,7 @@ impl Node {
         spec: NodeSpec,
         network: &NetworkNamespace,
         interrupter: &Interrupter,
+        exit_saved: &impl AsFd,
     ) -> Result<Node> {
         let id = spec.id;
         let log = sandbox.logs.join(format!("{id}.log"));
@@ -102,7 +103,9 @@ impl Node {
             (node.daemon, to_daemon) = (Some(spawn("--disk-of", daemon_end)?), Some(init_end));
         }
         let init_config = InitConfig { sandbox: sandbox.clone(), node: spec };
-        let sent = node.channel.send_with(&init_config, to_daemon.as_ref().map(AsFd::as_fd).as_slice());
+        let descriptors =
+            Vec::from_iter([exit_saved.as_fd()].into_iter().chain(to_daemon.as_ref().map(AsFd::as_fd)));
+        let sent = node.channel.send_with(&init_config, &descriptors);
         drop(to_daemon);
         sent.map_err(|error| node.give_up(error))?;
         node.receive::<()>()?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixDatagram;
 use std::path::{self, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -45,6 +46,8 @@ pub struct Sandbox {
     shared_folder: Mutex<SharedFolder>,
     keeps_shared_folder: bool,
     interrupter: Interrupter,
+    /// The nodes' end of a pair of sockets, and the [listener's](Self::exit_saved).
+    exit_saved: [UnixDatagram; 2],
 }
 
 impl Sandbox {
@@ -56,6 +59,8 @@ impl Sandbox {
             spec.host.hidden.push(folder.clone());
         }
         let network = Network::create(spec.nodes, spec.overlay)?;
+        let exit_saved = <[_; 2]>::from(UnixDatagram::pair()?);
+        exit_saved.iter().try_for_each(|end| end.set_nonblocking(true))?;
         Ok(Sandbox {
             shared_folder: Mutex::new(SharedFolder::in_sandbox(&spec.folder)),
             spec,
@@ -65,6 +70,7 @@ impl Sandbox {
             network: Mutex::new(network),
             keeps_shared_folder: false,
             interrupter: Interrupter::default(),
+            exit_saved,
         })
     }
 
@@ -93,7 +99,7 @@ impl Sandbox {
         let id = spec.id;
         ensure!(id.0 < self.spec.nodes, "there is no {id} in a run of {} nodes", self.spec.nodes);
         let namespace = lock(&self.network).attach(Endpoint::Node(id))?;
-        match Node::create(&self.spec, spec, &namespace, &self.interrupter) {
+        match Node::create(&self.spec, spec, &namespace, &self.interrupter, &self.exit_saved[0]) {
             Ok(node) => {
                 lock(&self.helpers).insert(id, node.helpers());
                 lock(&self.nodes).insert(id, Arc::new(Mutex::new(node)));
@@ -145,6 +151,11 @@ impl Sandbox {
     pub fn saved_exits(&self, node: NodeId) -> Result<Vec<Exit>> {
         ensure!(node.0 < self.spec.nodes, "there is no {node} in a run of {} nodes", self.spec.nodes);
         Ok(SavedExits::at(&self.spec.exits_file(node))?.noted.recent(Instant::now()))
+    }
+
+    /// A socket that gets a datagram whenever a node has added to its [saved exits](Self::saved_exits).
+    pub fn exit_saved(&self) -> Result<UnixDatagram> {
+        Ok(self.exit_saved[1].try_clone()?)
     }
 
     /// An error means that the node itself is lost, with its disk.

@@ -154,9 +154,13 @@ fn keep_time(shared: &Shared) {
             disk.write_back(now);
             next_write_back = now + WRITE_BACK_EVERY;
         }
+        disk.node.postponed = Some(Vec::new());
         let next = disk.finish_due_syncs().map_or(next_write_back, |due| due.min(next_write_back));
         shared.alarm.set(disk.node.began + next);
+        let replies = disk.node.postponed.take();
         drop(disk);
+        // A reply wakes the store, whose next request would find the disk locked. What they confirm is durable already.
+        replies.into_iter().flatten().for_each(|reply| reply(Ok(())));
         shared.alarm.wait();
     }
 }

@@ -21,6 +21,8 @@ pub struct Node {
     pub problems: ProblemLog,
     /// The origin of the disk's times.
     pub began: Instant,
+    /// While this is set, it collects the replies to the syncs that succeed.
+    pub postponed: Option<Vec<Reply>>,
     namer: Namer,
     init: Channel,
 }
@@ -28,7 +30,7 @@ pub struct Node {
 impl Node {
     pub fn new(init: Channel) -> Node {
         let (watch, problems, namer) = Default::default();
-        Node { watch, problems, began: Instant::now(), namer, init }
+        Node { watch, problems, began: Instant::now(), postponed: None, namer, init }
     }
 
     /// `thread` is numbered as in the node, where init is 1. Paths are from the disk's root.
@@ -82,6 +84,9 @@ impl disk_model::Node for Node {
     }
 
     fn reply(&mut self, reply: Reply, outcome: disk_model::Result<()>) {
-        reply(outcome);
+        match &mut self.postponed {
+            Some(postponed) if outcome.is_ok() => postponed.push(reply),
+            _ => reply(outcome),
+        }
     }
 }

@@ -84,7 +84,7 @@ impl Memory {
 }
 
 pub(super) fn read(path: &Path) -> String {
-    fs::read_to_string(path).unwrap_or_default()
+    crate::kernel_file::read(path).unwrap_or_default()
 }
 
 /// The number that follows `name`, in a file with a name and a number on each line.

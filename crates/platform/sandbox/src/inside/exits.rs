@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,6 +21,8 @@ pub struct SavedExits {
     /// The id of each exit that has yet to be saved, and when that is due.
     unsaved: Vec<(u64, Instant)>,
     file: File,
+    /// Is sent a datagram after each exit that is saved.
+    announcements: Option<UnixDatagram>,
 }
 
 impl SavedExits {
@@ -33,7 +36,11 @@ impl SavedExits {
             let Ok((exit, time)) = serde_json::from_slice::<(Exit, SystemTime)>(&line?) else { continue };
             noted.note_alone(Exit { age: time.elapsed().unwrap_or_default(), ..exit }, Instant::now());
         }
-        Ok(SavedExits { noted, unsaved: Vec::new(), file })
+        Ok(SavedExits { noted, unsaved: Vec::new(), file, announcements: None })
+    }
+
+    pub fn announced_on(self, socket: UnixDatagram) -> SavedExits {
+        SavedExits { announcements: Some(socket), ..self }
     }
 
     /// `note` is one of the methods of [`Exits`] that note an exit. Returns the exit's id.
@@ -60,6 +67,8 @@ impl SavedExits {
             if let Err(error) = self.file.write_all(line.as_bytes()) {
                 log::note(format_args!("cannot save an exit: {error}"));
             }
+            // If the socket is full, its reader has yet to look at the file.
+            self.announcements.iter().for_each(|socket| _ = socket.send(&[0]));
         }
     }
 }

@@ -30,7 +30,9 @@ use crate::daemon::protocol::{Command, Setup, SlowedSyncs};
 use crate::health::{ImageHealth, Report};
 use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Eviction, Evidence, FuseSpec, wait};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Samples miss nothing that the store could have met: the host keeps an error of the image until it is read, and the daemon
+/// reports each request that does not fit, and each time that the store is told of little room.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Daemon {
     channel: RefCell<Channel>,
@@ -139,6 +141,7 @@ impl Fuse {
     /// has ended, so will the node.
     pub fn check_health(&mut self) -> Vec<Report> {
         let refusals: Vec<Report> = self.daemon.ask(Command::Problems).unwrap_or_default();
+        self.next_check_at = Instant::now() + CHECK_INTERVAL;
         self.health.check().into_iter().chain(refusals).collect()
     }
 

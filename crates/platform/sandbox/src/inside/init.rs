@@ -102,8 +102,9 @@ pub fn run() -> Result<()> {
     let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
     dup2_stdin(File::open("/dev/null")?)?;
     let Some(init_config) = channel.receive()? else { return Ok(()) };
+    let exit_saved = channel.take_descriptor()?;
     let daemon = channel.take_descriptor().ok().map(|socket| Daemon::new(socket.into())).transpose()?;
-    match Init::build(init_config, daemon) {
+    match Init::build(init_config, exit_saved, daemon) {
         Ok(init) => reply(&mut channel, Ok(())).and_then(|()| init.serve(channel)),
         Err(error) => reply::<()>(&mut channel, Err(error)),
     }
@@ -121,7 +122,11 @@ fn reply_with_root<T: Serialize>(channel: &mut Channel, outcome: Result<T>) -> R
 }
 
 impl Init {
-    fn build(InitConfig { sandbox, mut node }: InitConfig, daemon: Option<Daemon>) -> Result<Init> {
+    fn build(
+        InitConfig { sandbox, mut node }: InitConfig,
+        exit_saved: OwnedFd,
+        daemon: Option<Daemon>,
+    ) -> Result<Init> {
         // Detach from the user's terminal and its Ctrl-C.
         setsid()?;
         umask(Mode::S_IWGRP | Mode::S_IWOTH);
@@ -130,7 +135,7 @@ impl Init {
         // The freezer clones a mount, which takes a mount namespace of our own.
         unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
-        let exits = SavedExits::at(&sandbox.exits_file(node.id))?;
+        let exits = SavedExits::at(&sandbox.exits_file(node.id))?.announced_on(exit_saved.into());
         // A node that died during an upgrade begins with the image that its disk has, and changes it at its next start.
         let (installed, next_image) =
             (node.persistent.as_deref().and_then(Installed::read), node.program.image_index());
@@ -350,7 +355,7 @@ impl Init {
             log::note(format_args!("stopped resetting connections: {error:#}"));
         }
         self.outage.iter_mut().for_each(Outage::note_segments);
-        self.half_open.probe_if_due();
+        self.half_open.probe_if_due(Instant::now());
         self.disk.look(std::mem::take(&mut self.traps.has_flushed));
         Ok(())
     }

@@ -13,10 +13,11 @@ use nix::unistd::Pid;
 
 use super::disk;
 use super::fuse::Daemon;
-use super::processes::{self, Process};
+use super::processes;
 use super::root::DISK;
 use super::volatile_state::Marker;
 use crate::daemon::protocol::SlowedSyncs;
+use crate::kernel_file;
 
 /// In a persistent folder, the [`Marker`] that the disk may lack mapped pages.
 const MARKER: &str = "has-mapped-pages";
@@ -61,22 +62,28 @@ pub fn may_be_lost(folder: &Path) -> bool {
 }
 
 fn store_maps_the_disk() -> Result<bool> {
-    let Some(device) = device_of_disk(&fs::read_to_string("/proc/self/mountinfo")?) else { return Ok(false) };
-    let has_mapping = |thread: Pid| {
-        // A kill loses a deleted file too.
-        let is_shared = |line: &&str| {
-            matches!(line.split(' ').collect::<Vec<_>>()[..], [_, access, _, on, ..] if on == device && access.ends_with('s'))
-                && !line.ends_with(" (deleted)")
-        };
+    // Listing the mounts is dear, and most stores share no mapping at all.
+    let mut device = None;
+    for thread in processes::list_briefly()?.iter().map(|process| process.threads[0].id) {
         let maps = processes::read(thread, "maps").unwrap_or_default();
-        maps.lines().filter(is_shared).any(|line| {
-            let mut fields = line.split(' ');
+        // A kill loses a deleted file too.
+        for mut fields in
+            maps.lines().filter(|line| !line.ends_with(" (deleted)")).map(|line| line.split(' '))
+        {
             let (range, access) = (fields.next().unwrap_or_default(), fields.next().unwrap_or_default());
-            access.contains('w') || has_dirty_pages(thread, range)
-        })
-    };
-    let first_thread = |process: &Process| Some(process.threads.first()?.id);
-    Ok(processes::list_processes()?.iter().filter_map(first_thread).any(has_mapping))
+            if !access.ends_with('s') {
+                continue;
+            }
+            if device.is_none() {
+                device = device_of_disk(&kernel_file::read("/proc/self/mountinfo")?);
+            }
+            let is_on_disk = device.as_deref().is_some_and(|device| fields.nth(1) == Some(device));
+            if is_on_disk && (access.contains('w') || has_dirty_pages(thread, range)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// For a mapping that is read-only now. Most such have never been written, like that of etcd's database.

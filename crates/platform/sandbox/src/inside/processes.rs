@@ -56,10 +56,14 @@ pub fn list_processes() -> Result<Vec<Process>> {
     Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(Process::read).collect())
 }
 
-/// The name of each of [those processes](list_processes), at the cost of one thread's `status` each.
+/// Each of [those processes](list_processes) with only its first live thread, at the cost of one `status` each.
+pub fn list_briefly() -> Result<Vec<Process>> {
+    let read = |pid| Some(Process { pid, threads: vec![live_threads(pid).next()?], name: name_of(pid)? });
+    Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(read).collect())
+}
+
 pub fn list_names() -> Result<Vec<String>> {
-    let name = |pid| live_threads(pid).next().and_then(|_| name_of(pid));
-    Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(name).collect())
+    Ok(list_briefly()?.into_iter().map(|process| process.name).collect())
 }
 
 /// Whether the process is being ended, or every thread of it has ended or is in the kernel's `exit`.
@@ -309,7 +313,7 @@ pub fn status_field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
 
 /// A program chooses its own name, which need not be UTF-8.
 pub fn read(pid: Pid, file: &str) -> Option<String> {
-    fs::read(format!("/proc/{pid}/{file}")).ok().map(|bytes| String::from_utf8_lossy(&bytes).into_owned())
+    crate::kernel_file::read(format!("/proc/{pid}/{file}")).ok()
 }
 
 impl Process {

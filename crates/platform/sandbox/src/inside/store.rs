@@ -232,7 +232,7 @@ impl Store {
             self.outside_signals.look(port);
         }
         let living: Duration =
-            processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
+            processes::list_briefly()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;
         let (has_pending_exit, unplanned_exits) = (
             self.exits.noted.is_pending(Instant::now()) || self.exceptions.due().is_some(),

@@ -51,6 +51,11 @@ impl Workers {
         // A worker that outlives the owner takes its place, and is watched as that.
         self.workers.remove(&owner);
         let all: HashSet<Pid> = HashSet::from_iter(processes::numbered("/proc")?);
+        // Listing the listeners walks a table of the whole host's, and most stores are one process.
+        if all.iter().all(|pid| [owner, Pid::this()].contains(pid)) {
+            (self.others, self.candidates) = Default::default();
+            return Ok(());
+        }
         let earlier_listeners = std::mem::replace(&mut self.listeners, processes::listeners_on(port)?);
         self.others.retain(|pid| all.contains(pid) && self.listeners == earlier_listeners);
         let is_known = |pid: &Pid| {

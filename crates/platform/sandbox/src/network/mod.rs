@@ -7,6 +7,7 @@
 mod beacons;
 mod echo;
 mod firewall;
+mod half_open;
 mod heartbeat;
 mod held_ports;
 mod holds;
@@ -43,9 +44,10 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Overlay, Peer, Rule};
 
+pub use self::half_open::HalfOpen;
 pub use self::held_ports::HeldPorts;
 pub use self::holds::probe_hold;
-pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
+pub use self::outage::{Outage, can_destroy_closed_sockets, silence};
 pub use self::probe::probe_rules;
 #[cfg(feature = "fuzzing")]
 pub use self::relay::fuzzing::relay_frames;

@@ -6,7 +6,7 @@
 //!
 //! A peer learns of the loss when it next sends, as in life. TCP doubles the time between retransmissions, so the node answers
 //! at its return each segment that came while it was off, as if that had been delayed. An idle connection of another node
-//! stays half open for 2 s more, and is then probed. A real machine takes so long to boot that its peers' keepalives do that,
+//! stays half open for 2 s more, and is then [probed](super::half_open). A real machine takes so long to boot that its peers' keepalives do that,
 //! and a store must not be blamed for a wait that only an instant boot leaves.
 //!
 //! How a client copes says nothing of the store. So its idle connections are reset at the return too, and its new ones are
@@ -16,11 +16,11 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, SockaddrIn};
 
+use super::half_open::HalfOpen;
 use super::links::{Link, Links};
 use super::netlink::field;
 use super::nftables::{Family, Field, Nftables, Steps, Transaction};
@@ -34,15 +34,11 @@ const LOOPBACK: Link = Link(1);
 const MAX_OWED: usize = 100_000;
 /// Segments read before init looks at its other work.
 const BURST: usize = 256;
-const HALF_OPEN_TIME: Duration = Duration::from_secs(2);
-/// A partition may drop the probes of half-open connections, so they are repeated.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_ROUNDS: u32 = 120;
 /// A peer answers a segment that is outside its window with an acknowledgement, which the node's kernel resets. A new
 /// connection between the same ports ignores it.
-const PROBE: Segment = Segment { sequence: 0, acknowledged: 0, flags: ACK };
+pub(super) const PROBE: Segment = Segment { sequence: 0, acknowledged: 0, flags: ACK };
 const SYN: u8 = 0x02;
-const RST: u8 = 0x04;
+pub(super) const RST: u8 = 0x04;
 const ACK: u8 = 0x10;
 // In an IPv4 packet that has no options.
 const PROTOCOL: Field = Field::Ip(9);
@@ -60,10 +56,6 @@ pub struct Outage {
     with_nodes: Vec<Connection>,
 }
 
-/// The connections that other nodes may still believe in, each with the time and the number of its remaining probes.
-#[derive(Default)]
-pub struct HalfOpen(Vec<(Connection, Instant, u32)>);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Connection {
     pub local: SocketAddrV4,
@@ -71,7 +63,7 @@ pub struct Connection {
 }
 
 #[derive(Clone, Copy)]
-struct Segment {
+pub(super) struct Segment {
     sequence: u32,
     acknowledged: u32,
     flags: u8,
@@ -149,33 +141,12 @@ impl Outage {
         for (connection, segment) in self.owed {
             segment.send(&self.raw, connection);
         }
-        let due = Instant::now() + HALF_OPEN_TIME;
-        half_open.0.extend(self.with_nodes.into_iter().map(|connection| (connection, due, PROBE_ROUNDS)));
+        half_open.add(self.with_nodes);
         Ok(())
     }
 }
 
-impl HalfOpen {
-    pub fn next_probe(&self) -> Option<Instant> {
-        self.0.iter().map(|(_, due, _)| *due).min()
-    }
-
-    pub fn probe_if_due(&mut self) {
-        let now = Instant::now();
-        if self.next_probe().is_none_or(|due| due > now) {
-            return;
-        }
-        // A raw socket that stayed open would get a copy of all that the node receives.
-        let raw = raw_socket();
-        for (connection, due, rounds) in self.0.iter_mut().filter(|(_, due, _)| *due <= now) {
-            raw.iter().for_each(|raw| PROBE.send(raw, *connection));
-            (*due, *rounds) = (now + PROBE_INTERVAL, *rounds - 1);
-        }
-        self.0.retain(|(_, _, rounds)| *rounds > 0);
-    }
-}
-
-fn raw_socket() -> Result<OwnedFd> {
+pub(super) fn raw_socket() -> Result<OwnedFd> {
     let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
     socket::socket(AddressFamily::Inet, SockType::Raw, flags, SockProtocol::Tcp)
         .context("cannot open a raw socket")
@@ -187,8 +158,8 @@ impl AsFd for Outage {
     }
 }
 
-/// What a machine with no sockets answers to this IPv4 packet, by section 3.5.2 of RFC 9293.
-fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
+/// The connection of an IPv4 packet that has arrived, and its TCP segment.
+pub(super) fn split_segment(packet: &[u8]) -> Option<(Connection, &[u8])> {
     let tcp = packet.get(usize::from(packet.first()? & 0xf) * 4..)?;
     let end = |address, port| {
         Some(SocketAddrV4::new(
@@ -196,8 +167,13 @@ fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
             u16::from_be_bytes(field(tcp, port).ok()?),
         ))
     };
+    Some((Connection { local: end(16, 2)?, remote: end(12, 0)? }, tcp))
+}
+
+/// What a machine with no sockets answers to this IPv4 packet, by section 3.5.2 of RFC 9293.
+fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
+    let (connection, tcp) = split_segment(packet)?;
     let number = |offset| field(tcp, offset).ok().map(u32::from_be_bytes);
-    let connection = Connection { local: end(16, 2)?, remote: end(12, 0)? };
     Endpoint::at(connection.remote.ip().octets())
         .filter(|_| connection.remote.ip() != connection.local.ip())?;
     let reset = match tcp.get(13)? & (SYN | RST | ACK) {
@@ -210,7 +186,7 @@ fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
 
 impl Segment {
     /// If it is lost, the peer retransmits or is probed again.
-    fn send(self, raw: &OwnedFd, connection: Connection) {
+    pub(super) fn send(self, raw: &OwnedFd, connection: Connection) {
         let to = SockaddrIn::from(SocketAddrV4::new(*connection.remote.ip(), 0));
         let _ = socket::sendto(raw.as_raw_fd(), &self.encode(connection), &to, MsgFlags::empty());
     }

@@ -25,6 +25,7 @@ use sandbox::{
     AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Peer, Program, Sandbox,
     SandboxSpec, Status, Traced,
 };
+use tokio::net::UnixDatagram;
 use tokio::sync::{Mutex, OnceCell, RwLock};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -74,6 +75,7 @@ pub struct HostedRun {
     adding: Mutex<()>,
     /// Nodes whose current incarnation is known to be in the coordination store.
     persisted: SyncMutex<BTreeSet<NodeId>>,
+    exit_saved: UnixDatagram,
     /// Each role starts once at most. None waits for another, whose namespace may take the kernel seconds.
     starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
@@ -151,6 +153,7 @@ impl HostedRun {
             is_leaving: Arc::default(),
             eviction: OnceCell::new(),
             interrupter: sandbox.interrupter(),
+            exit_saved: UnixDatagram::from_std(sandbox.exit_saved()?)?,
             sandbox: Arc::new(RwLock::new(Some(sandbox))),
             store: store.of_run(team, run).into(),
             addresses: SyncMutex::new(claim.value.addresses.iter().copied().collect()),

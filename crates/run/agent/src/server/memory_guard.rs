@@ -10,20 +10,23 @@ use plan::ByteSize;
 use procfs::{Current, Meminfo};
 use tokio::time::sleep;
 
-use super::Config;
+use super::{Config, headroom};
 
 /// A process can take about 100 MB in this time.
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// The share of the available memory that a run must leave. A store that leaks reaches its own limit first.
 const SPARED_PERCENT: u64 = 3;
 
 /// Returns, with the reason, once the machine has lost nearly all the memory that was available at this call.
 pub async fn await_exhaustion(config: &Config) -> String {
-    let mut at_first = None;
+    let (mut at_first, cores) = (None, headroom::cores());
     loop {
+        let mut spare = 0;
         if let Some(now) = available_bytes() {
             let at_first = *at_first.get_or_insert(now);
-            if now < at_first / 100 * SPARED_PERCENT {
+            let least = at_first / 100 * SPARED_PERCENT;
+            spare = now.saturating_sub(least);
+            if now < least {
                 let (name, now, at_first) = (&config.name, ByteSize(now), ByteSize(at_first));
                 return format!(
                     "{name} has {now} of memory left, of the {at_first} that it had when the run came; \
@@ -31,7 +34,7 @@ pub async fn await_exhaustion(config: &Config) -> String {
                 );
             }
         }
-        sleep(CHECK_INTERVAL).await;
+        sleep(headroom::time_to_use(spare, cores, MIN_INTERVAL)).await;
     }
 }
 

@@ -10,6 +10,7 @@ mod driver_crashes;
 pub(crate) mod fence;
 mod findings;
 pub(crate) mod folder;
+mod headroom;
 mod health;
 mod host;
 mod hosted_hunt;

@@ -18,13 +18,13 @@ use record::Record;
 use tokio::time::sleep;
 
 use super::folder::{self, Space, allocated_under, size_of};
-use super::{Config, Folders, blocking};
+use super::{Config, Folders, blocking, headroom};
 use crate::DiskUse;
 use crate::archive::Archive;
 
 /// However full the disk is, a log has room for the lines that explain a crash.
 const MIN_LOG_BYTES: u64 = 1 << 20;
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// Measuring a team's runs reads thousands of inodes.
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a team's runs an error names.
@@ -148,13 +148,12 @@ pub async fn objection(config: &Config, team: &Team, run: &RunId) -> Result<Opti
 
 /// Returns, with the reason, once the team's runs have taken more than their share of the reserve.
 pub async fn await_exhaustion(config: &Config, team: &Team) -> String {
+    let (mut spare, cores) = (0, headroom::cores());
     loop {
-        sleep(CHECK_INTERVAL).await;
-        let Some(reserve) =
-            Reserve::now(config).await.ok().filter(|reserve| reserve.is_exhausted_by(u64::MAX))
-        else {
-            continue;
-        };
+        sleep(headroom::time_to_use(spare, cores, MIN_INTERVAL)).await;
+        let reserve = Reserve::now(config).await.ok();
+        spare = reserve.map_or(0, |reserve| reserve.free.saturating_sub(reserve.bytes));
+        let Some(reserve) = reserve.filter(|reserve| reserve.is_exhausted_by(u64::MAX)) else { continue };
         // If something else has filled the disk, the machine's own checks report it.
         match runs_of(config, team).await {
             Ok(runs) if reserve.is_exhausted_by(total(&runs)) => {

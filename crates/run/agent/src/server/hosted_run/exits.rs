@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use history::{NodeId, Time};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
 use super::HostedRun;
 use crate::hunting::EXITS_SUFFIX;
 use crate::{CommittedExits, SEGMENT};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the writes to etcd for a store that is crash-looping.
 const PAUSE_AFTER_COMMIT: Duration = Duration::from_millis(250);
-/// How often a machine with no nodes looks for one.
+/// A node announces each exit that it saves. This finds those of a node that has just been added, or that died in between.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A time on the run's timeline that had passed when this machine was told it.
@@ -41,20 +41,25 @@ impl HostedRun {
         // The length of each node's file of exits, as of its last commit.
         let mut committed = BTreeMap::new();
         loop {
-            let nodes = self.persisted.lock().clone();
-            sleep(if nodes.is_empty() { IDLE_INTERVAL } else { POLL_INTERVAL }).await;
+            let (nodes, mut is_due) = (self.persisted.lock().clone(), false);
             for node in nodes {
                 let file = self.folder.join(format!("logs/{node}{EXITS_SUFFIX}"));
                 let length = tokio::fs::metadata(file).await.map_or(0, |file| file.len());
-                let Some(sample) = *self.time_sample.lock() else { continue };
                 if length == 0 || committed.get(&node) == Some(&length) {
                     continue;
                 }
+                is_due = true;
+                let Some(sample) = *self.time_sample.lock() else { continue };
                 match self.commit_exits(node, sample).await {
                     Ok(()) => _ = committed.insert(node, length),
                     Err(error) => debug!("can't commit the exits of {node} yet: {error:#}"),
                 }
                 sleep(PAUSE_AFTER_COMMIT).await;
+            }
+            if is_due {
+                sleep(RETRY_PAUSE).await;
+            } else if let Ok(Err(_)) = timeout(IDLE_INTERVAL, self.exit_saved.recv(&mut [0])).await {
+                sleep(RETRY_PAUSE).await;
             }
         }
     }
