@@ -883,3 +883,13 @@ fn as_root_a_kill_is_self_inflicted_unless_the_host_or_the_kernel_has_sent_one()
     // Like the OOM killer, this limit has the kernel send SIGKILL while the store itself is running.
     assert!(!is_self_inflicted("ulimit -t 1; while :; do :; done", false));
 }
+
+#[test]
+fn an_exit_is_announced_once_it_has_been_saved() {
+    let rig = Rig::running(1, script("until [ -e /data/go ]; do sleep 0.05; done; exit 3"));
+    let announcements = rig.sandbox.exit_saved().unwrap();
+    assert!(announcements.recv(&mut [0]).is_err());
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| announcements.recv(&mut [0]).is_ok()));
+    assert_eq!(rig.sandbox.saved_exits(N1).unwrap()[0].status, ExitStatus::Code(3));
+}
