@@ -62,6 +62,8 @@ Most of the bytes are the catalog, 7 KB at each read, and the nemesis's latest p
 | The search for workers listed the listeners every 200 ms | Only if the store has a second process | 10 dumps |
 | A held sync was answered with the disk locked | After unlocking it | No gain in CPU time could be seen |
 
+The costs: an error under a FUSE disk's image is dated to a second and not to 100 ms, and a run that takes a machine's reserve with one `fallocate` is stopped within 1 s and not 100 ms.
+
 **What is left** is flat, and mostly the cost of waking with cold caches. In one profile of the new build, in ms a second: the agents' main threads 233, their blocking calls 212, beacons 149, the health monitor 77, answers to probes 45, disks 230 and inits 117.
 
 - The agents got 500 calls a second, most of which take three wake-ups: `DateLogs` 71, `StatusOf` 65, `SurvivingStateOf` 51, `MeasureCpu` 47, `CheckHealth` 39, `AwaitFiring` 34 and `ProbeNetwork` 34. One poll of a machine could carry the first five. That was not built.
