@@ -209,7 +209,8 @@ impl Facts {
     /// Whether the `violation` is the loss of a message that the early drain of that queue looked for.
     pub(crate) fn is_loss_at_early_drain(&self, violation: &Violation, key: u64) -> bool {
         let Some(began) = self.drained_at.get(&key) else { return false };
-        violation.key == record::key_name(key) && violation.first_end_of_loss().is_some_and(|end| end.0 <= began.0)
+        violation.key == record::key_name(key)
+            && violation.first_end_of_loss().is_some_and(|end| end.0 <= began.0)
     }
 
     /// The unplanned events, with the first exits that something accounts for, in order of time.

@@ -94,11 +94,9 @@ impl Attribution {
     fn allow_for_lost_data(&mut self, facts: &Facts, excuses: &[Excuse]) {
         let Some((from, why)) = &first_loss(facts, excuses) else { return };
         let (tally, model) = (&self.tally, facts.plan.workload.model);
-        let early =
-            |kind| if has_a_time(kind, model) { tally.witnesses_before(kind, *from) } else { 0 };
+        let early = |kind| if has_a_time(kind, model) { tally.witnesses_before(kind, *from) } else { 0 };
         let first = facts.first_confirmed_given(|queue| tally.first_end_of_loss(queue));
-        let earlier =
-            tally.kinds().map(early).sum::<u64>().max(first.is_some_and(|at| at.0 < from.0).into());
+        let earlier = tally.kinds().map(early).sum::<u64>().max(first.is_some_and(|at| at.0 < from.0).into());
         let (known, new): (Vec<_>, Vec<_>) =
             tally.kinds().partition(|&kind| known::lists_anomaly(&facts.plan, kind));
         let violated = self.tally.keys().violated;

@@ -36,7 +36,8 @@ impl Restored {
         let is_refuted =
             |found: &&Violation| delivered_late.iter().any(|&key| facts.is_loss_at_early_drain(found, key));
         let (mut refuted, standing): (Vec<_>, Vec<_>) = facts.confirmed.iter().partition(is_refuted);
-        let certain = standing.into_iter().filter(|violation| trusts_clocks || violation.holds_under_any_clock());
+        let certain =
+            standing.into_iter().filter(|violation| trusts_clocks || violation.holds_under_any_clock());
         let mut unexamined = BTreeSet::new();
         if may_lack_excuses(facts, manifest) {
             let is_proved =

@@ -131,8 +131,7 @@ impl Recheck {
             })?;
         }
         long.retain(|key, _| !upheld.contains_key(key));
-        let of_long = self.uphold_long(&long, ending, &Widened { record, clocks })?;
-        upheld.extend(of_long.into_iter().map(|(key, key_verdict)| (key, key_verdict.into())));
+        upheld.extend(self.uphold_long(&long, ending, &Widened { record, clocks })?);
         for (unresolved_key, key_verdict) in decided {
             if let Some(violation) = upheld.remove(&unresolved_key.key) {
                 *key_verdict = violation;
@@ -147,13 +146,13 @@ impl Recheck {
         keys: &Subjects,
         ending: &Ending,
         widened: &Widened<impl Lookup>,
-    ) -> Result<Vec<(u64, KeyVerdict)>> {
+    ) -> Result<Vec<(u64, StoredVerdict)>> {
         if self.check_config.model.properties().overwrites && ending.watermark == Moment::NEVER {
             return further::first_violations(&self.check_config, keys, widened);
         }
         let (keys, shown) = (keys.keys().copied(), |timed: &Timed| widened.widen(timed).op);
         let found = self.check_projections(keys, ending.watermark, ending.drained, widened.record, shown)?;
-        Ok(found.into_iter().map(|(key, (key_verdict, _))| (key, key_verdict)).collect())
+        Ok(found.into_iter().map(|(key, (key_verdict, _))| (key, key_verdict.into())).collect())
     }
 
     fn untimed(&self, key_verdict: KeyVerdict) -> Option<Untimed> {

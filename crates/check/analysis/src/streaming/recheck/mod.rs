@@ -68,7 +68,8 @@ pub struct Suspect {
 /// Drops the windows that [`Recheck::open`] would not use. A million suspects may wait while it reads the record.
 pub(crate) fn drop_unused_windows(suspects: &mut [Suspect]) {
     for Suspect { operations, stuck_window, .. } in suspects.iter_mut().skip(EXCERPTS_AT_ONCE) {
-        let is_unused = |stuck: &mut StuckAt| matches!(stuck, StuckAt::Window(window) if !window.may_lack_pending);
+        let is_unused =
+            |stuck: &mut StuckAt| matches!(stuck, StuckAt::Window(window) if !window.may_lack_pending);
         stuck_window.take_if(|stuck| *operations <= BUSY_KEY && is_unused(stuck));
     }
 }
@@ -238,7 +239,9 @@ impl Recheck {
         })?;
         drop(wanted);
         let mut checked = self.check_whole(histories, ending, analysis, evidence)?;
-        checked.extend(projected);
+        checked.extend(
+            projected.into_iter().map(|(key, (key_verdict, lost))| (key, (key_verdict.into(), lost))),
+        );
 
         if model.overwrites && ending.watermark == Moment::NEVER {
             let is_undecided = |key: &u64| {
