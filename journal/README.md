@@ -16,6 +16,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Minimal witnesses where the search is bounded](minimal-witnesses.md) | The verifier cuts each witness down before it is reported, and repeats that test afterwards |
 | [Checking during the run, in flat memory](checking-live.md) | The streaming check only certifies, and suspect keys are rechecked from the record |
 | [A checker's memory that grew all night](flat-memory.md) | A budget, and one temporary B-tree for what is idle |
+| [When the live check searches a key](hot-keys.md) | When its window has doubled, or all that was open has ended |
+| [A bad store's verdict, in bounded memory](bounded-by-bytes.md) | List the earliest 32 MiB of witnesses and one of each kind, and count the rest |
 | [History files that are larger than memory](reading-histories.md) | Hash operations into buckets that spill to disk |
 | [Adding a model without touching 43 files](group-models.md) | Define each operation once, and check short-lived key groups whole |
 | [A team's own model](own-models.md) | One Lua file, and witnesses that hold whatever the omitted operations did |
@@ -162,6 +164,11 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Holding the rate under faults](holding-the-rate.md) | An operation takes its worker once its start is durable, and probes and rereads have shares of the rate |
 | [A fleet full of nightly runs](full-fleet.md) | The three nightly plans on 487 machines, while machines fail |
 | [Where the nightly plan's time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and the final reads wait for the slowest node |
+| [Holding the rate with 2,000 workers](two-thousand-workers.md) | No worker waits for the record, and a slow commit is no silence of a node |
+| [The pace of the final reads and the drain](ending.md) | Each driver and each node goes at its own pace |
+| [Archiving a night while it runs](early-archive.md) | Both controllers stage a copy, and their machines keep the archive |
+| [What a night costs the controller and the nemesis](cost-of-a-night.md) | Each step reads only what is new, and whole judgements are rationed |
+| [What a fleet's run costs apart from its operations](fixed-cost-of-a-fleet.md) | Watches and announcements in place of polls |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
 ## The simulated engine

@@ -1057,16 +1057,30 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 
 | Bug | Status | What happened |
 | --- | --- | --- |
+| [J-73](J-73-long-register-with-silent-refusals.md) | Fixed | A correct long register with silent refusals ended `unknown` |
+| [J-86](J-86-long-key-under-suspect-clocks.md) | Fixed in part | A long key's violation was withdrawn after one clock contradiction |
 | [KN-1](KN-1-second-bug-behind-a-known-signature.md) | Open | A second bug with a known signature, circumstances and rate gets through a gate |
 | [KN-26](KN-26-segment-with-one-copy.md) | Fixed | A run went on with one copy of an ended segment |
 | [KN-28](KN-28-both-copies-in-one-directory.md) | Fixed in part | Two keepers that shared a directory kept both copies in it for ever |
 | [KN-29](KN-29-failure-shown-before-it-was-saved.md) | Fixed | A failure was shown before two machines had saved it |
+| [KN-63](KN-63-default-reserve.md) | Open | The default reserve is too small for a night |
 | [R-105](R-105-one-finding-waives-every-shard.md) | Fixed | One known miss waived the shards' writes in every window |
 | [R-106](R-106-final-read-ended-by-a-suspension.md) | Fixed | A suspension lost each group whose final read was under way |
 | [R-108](R-108-waits-ended-by-a-suspension.md) | Fixed | A key whose wait a suspension had ended could be forgotten with its driver |
+| [R-110](R-110-rules-read-the-listed-violations.md) | Fixed | What was withdrawn depended on which violations were listed |
+| [R-117](R-117-early-drain-scanned-messages-for-each-queue.md) | Fixed | After an early drain, the checker scanned all waiting messages once for each queue |
+| [R-119](R-119-disk-estimate.md) | Fixed in part | A run was admitted on less disk than it would use |
+| [R-120](R-120-state-outgrows-its-value.md) | Fixed | The controller's state could outgrow its value in etcd |
+| [R-121](R-121-whole-log-read-again-and-again.md) | Fixed in part | The controller and the nemesis read the whole run again and again |
+| [R-122](R-122-refusals-scan-every-pending-write.md) | Fixed | Each silent refusal scanned every pending write of its key |
+| [R-123](R-123-sampled-reads-piled-up-in-a-few-groups.md) | Fixed | The same 256 groups were read all night |
+| [R-124](R-124-old-retirements-in-every-exchange.md) | Fixed | Every exchange of retired queues carried a page of old ones |
 | [R-125](R-125-hold-of-a-stuck-nemesis.md) | Fixed | A hold that could never take effect kept the load from ending |
+| [W-93](W-93-report-stopped-reading.md) | Fixed | The report stopped reading after 500 million operations |
 | [X-101](X-101-canary-never-comes-back.md) | Fixed | A queue that dropped an unacknowledged message passed |
 | [X-102](X-102-drain-of-a-lost-controller.md) | Fixed | A lost controller's early drain was taken for load |
+| [X-103](X-103-delivered-message-called-lost.md) | Fixed | A killed run called a message lost that its own record delivers |
+| [X-104](X-104-lost-events-turn-an-excuse-into-a-violation.md) | Fixed | Damage to a finished record turned an excused history into a violation |
 | [X-105](X-105-lost-fillers.md) | Fixed | The drain recorded acknowledged messages as unknown, so their loss passed |
 | [X-106](X-106-replaced-checker-forgot-a-loss.md) | Fixed | A replaced checker took a shown loss out of the live view |
 | [X-107](X-107-made-up-load-without-faults.md) | Fixed | The load that made up for a suspension had no faults |
@@ -1077,7 +1091,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [X-202](X-202-hung-writes-of-a-node-pass.md) | Fixed | A node whose writes hung after a restart passed |
 | [X-203](X-203-class-refused-between-samples.md) | Fixed | A class of request or a node could be refused for any time between two samples |
 | [X-204](X-204-long-stall-is-no-latency-failure.md) | Fixed | A longer stall got a milder verdict |
-| [X-205](X-205-expected-exit-in-a-first-start.md) | Fixed in part | An expected exit after the crash in a first start was a store failure |
+| [X-205](X-205-expected-exit-in-a-first-start.md) | Fixed | An expected exit after the crash in a first start was a store failure |
 | [X-206](X-206-adapters-start-counts-as-latency.md) | Fixed | An adapter program's start counted as the store's latency |
 | [X-207](X-207-slow-probes-after-a-heal.md) | Fixed | Slow requests after a heal were dropped, and quick ones counted |
 | [X-208](X-208-rereads-break-the-latency-limit.md) | Fixed | The tester's own rereads made a store miss its latency limit |
@@ -1085,6 +1099,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [X-210](X-210-server-on-its-supervisors-port.md) | Fixed in part | A server's failure was not seen if its supervisor had opened the port |
 | [X-211](X-211-idle-time-paid-for-load.md) | Fixed | Idle time paid for unsent load and for what restores excuse |
 | [X-212](X-212-idle-time-of-a-harmed-segment.md) | Fixed | A harmed segment's idle time was a stall, or else was load |
+| [X-213](X-213-read-only-after-a-first-start-crash.md) | Open | A store that a crash in its first start leaves read-only is only `invalid` |
 | [X-214](X-214-adapter-failure-in-a-first-start.md) | Fixed | An adapter's failure in a first start was the store's |
 | [X-215](X-215-two-failed-suspensions.md) | Fixed | Two suspensions that failed ended all later ones |
 | [X-216](X-216-slew-invents-lost-writes.md) | Fixed | A correct store got a lost write while the tester ran its clock slow |
@@ -1123,6 +1138,13 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [X-509](X-509-starved-runs-raise-a-rate.md) | Fixed | Starved runs made a known failure look more frequent |
 | [X-510](X-510-drained-machine-spoils-a-hunt.md) | Fixed | The documented upgrade made a hunt incomplete |
 | [X-511](X-511-unfinished-hunt-becomes-the-baseline.md) | Fixed | A cancelled or invalid gate became its own baseline |
+| [X-601](X-601-many-violations-exhaust-every-role.md) | Fixed | A store that violated thousands of keys exhausted every role, and got no verdict |
+| [X-602](X-602-long-queue-hides-its-violation.md) | Fixed | A long FIFO queue's violation was only `unknown` |
+| [X-603](X-603-check-of-long-lists-took-gigabytes.md) | Fixed | `check` took gigabytes for a small run of long lists |
+| [X-604](X-604-slow-requests-on-a-hot-key.md) | Fixed | A few slow requests stalled the live check of a hot key |
+| [X-605](X-605-withdrawn-loss-went-unmentioned.md) | Fixed | A run announced a lost write, and passed without a word about it |
+| [X-606](X-606-lost-append-counted-as-no-loss.md) | Fixed | An append that was gone for good was called a stale read |
+| [X-607](X-607-verifier-exceeded-its-gibibyte.md) | Fixed | `faultline-verify` took 1.4 GiB for scattered registers |
 | [X-701](X-701-changed-build.md) | Fixed | A simulated run used a changed build with no warning |
 | [X-702](X-702-known-failure-hides-a-reason.md) | Fixed | A gate failed for a reason that its known failure hid |
 | [X-704](X-704-payload-in-a-signature.md) | Fixed | A crash that quoted a stored value had a new signature in most runs |
@@ -1132,7 +1154,13 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [X-803](X-803-hosts-problem-as-a-reason.md) | Fixed | A host's problem was a reason by itself, and hid the real one |
 | [X-804](X-804-cgroup-of-a-killed-init.md) | Fixed | The cgroup of a killed init outlived its run |
 | [X-811](X-811-late-recovery-costs-the-night.md) | Fixed in part | One late recovery on a starved machine cost the night |
+| [X-812](X-812-drain-gives-up-after-one-long-sweep.md) | Fixed in part | A drain gave up on a slow node after one long sweep |
 | [X-813](X-813-excuse-for-the-rest-of-the-night.md) | Fixed | Shortages of CPU time excused a whole night |
+| [X-814](X-814-new-checker-beside-the-leader.md) | Fixed in part | A new checker was put beside the leading controller while machines were free |
+| [X-814](X-814-pace-of-faults-fell-unreported.md) | Partly fixed | The pace of faults fell to a fifth, and nothing said so |
+| [X-815](X-815-final-reads-wait-for-the-slowest.md) | Open | The final reads and the drain all waited for the slowest node |
+| [X-816](X-816-controller-grows-with-the-night.md) | Fixed in part | The controller grew by 1.5 MiB a minute, and tripled for the verdict |
+| [X-817](X-817-polls-of-etcd.md) | Fixed in part | Three runs kept a core of etcd busy |
 | [X-901](X-901-interrupted-log-taken-as-whole.md) | Fixed | The log of an interrupted Jepsen run was taken as whole |
 | [X-902](X-902-missing-poll-result-read-as-empty.md) | Fixed | A Kafka poll with no result was read as empty |
 | [X-903](X-903-etcd-timed-out-put-has-any-revision.md) | Fixed | In etcd's report, a put that timed out could have any revision |
@@ -1148,17 +1176,17 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [X-960](X-960-o-dsync-saves-the-whole-file.md) | Fixed | A write with `O_DSYNC` saved the whole file, on both engines |
 | [X-961](X-961-o-direct-alignment.md) | Fixed | `O_DIRECT` needed no alignment, on both engines |
 | [Y-101, Y-106, Y-108](Y-101-idle-stretch-cut-in-two.md) | Fixed | A script's idle stretch was outside the account of time |
-| [Y-102](Y-102-slow-crash-loop-is-invalid.md) | Open | A node that never repairs itself is only `invalid` if each start is slow |
+| [Y-102](Y-102-slow-crash-loop-is-invalid.md) | Fixed | A node that never repairs itself is only `invalid` if each start is slow |
 | [Y-103](Y-103-drain-buries-a-slow-store.md) | Fixed | The FIFO drain's own timeouts excused a lost message |
 | [Y-104, Y-105](Y-105-tester-buries-a-slow-store.md) | Open | The tester's own requests bury a slow store, which is then blamed |
-| [Y-107](Y-107-recovery-timed-from-the-scripts-end.md) | Open | A recovery is timed from the end of its script, and not from the heal |
+| [Y-107](Y-107-recovery-timed-from-the-scripts-end.md) | Fixed in part | A recovery is timed from the end of its script, and not from the heal |
 | [Y-109](Y-109-program-lacks-the-final-timeout.md) | Fixed | An adapter program never got the final reads' longer timeout |
 | [Y-201](Y-201-data-frame-that-takes-from-its-trailer.md) | Fixed | An etcd DATA frame that was slightly too long looked like a timeout |
 | [Y-202](Y-202-java-asynchronous-reset.md) | Fixed | The Java library called a reset of an asynchronous channel unreadable |
 | [Y-204](Y-204-sleeping-adapter-is-not-measured.md) | Fixed | An adapter that slept passed if its measurement ended early |
 | [Y-205](Y-205-host-ends-an-adapter.md) | Fixed in part | The host's end of an adapter program could cost a run its verdict |
 | [Y-206](Y-206-command-that-gives-none.md) | Fixed | An action whose probe gave `none` was confirmed with no probe |
-| [Y-207](Y-207-stopped-adapter-lengthens-a-recovery.md) | Open | An adapter that the host has stopped lengthens the store's recovery |
+| [Y-207](Y-207-stopped-adapter-lengthens-a-recovery.md) | Fixed | An adapter that the host has stopped lengthens the store's recovery |
 | [Y-208](Y-208-none-and-typos-in-templates.md) | Fixed | `none`, flags and misspelt names became wrong arguments |
 | [Y-301](Y-301-fixed-bug-stayed-known.md) | Fixed | A fixed bug stayed known to `run --against` |
 | [Y-302](Y-302-archive-dropped-hidden-files.md) | Fixed | The archive left out shipped files whose names begin with a dot |
@@ -1175,10 +1203,15 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [Y-502](Y-502-worker-with-one-connection.md) | Open | A worker that accepts one connection as it starts is not watched |
 | [Y-505 to Y-508](Y-506-fillers-held-back-by-a-partition.md) | Fixed | The drain's new rules blamed two correct queues, and its window was wrong both ways |
 | [Y-601](Y-601-made-up-load-waives-min-rate.md) | Fixed | Load that was made up on a busy host waived `min_rate` |
-| [Y-602](Y-602-another-nodes-wait-explains-a-hang.md) | Open | Another node's wait for a processor can explain a hang |
+| [Y-602](Y-602-another-nodes-wait-explains-a-hang.md) | Fixed in part | Another node's wait for a processor can explain a hang |
 | [Y-603](Y-603-extension-dilutes-latency.md) | Fixed | A longer load diluted a missed latency objective |
-| [Y-604](Y-604-starved-objective-is-not-tried-again.md) | Open | A starved miss of `objectives.recovery` is not tried again |
+| [Y-604](Y-604-starved-objective-is-not-tried-again.md) | Fixed in part | A starved miss of `objectives.recovery` is not tried again |
 | [Y-701](Y-701-final-reads-of-a-failing-store-never-end.md) | Fixed | On a busy host, the final reads of a store that mostly times out took minutes |
-| [Y-702](Y-702-drain-misses-short-bursts.md) | Open | A drain can miss a queue that delivers only in short bursts |
+| [Y-702](Y-702-drain-misses-short-bursts.md) | Fixed | A drain could miss a queue that delivers only in short bursts |
 | [Y-703](Y-703-broken-fault-was-repeated-for-starvation.md) | Fixed | On a busy host, a fault that could never work was tried 16 times |
-| [Silent keeper](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |
+| [Y-704](Y-704-starved-probe-is-closed-at-its-timeout.md) | Fixed in part | On a starved host, a built-in adapter missed a stale reply that came after its timeout |
+| [Y-711](Y-711-no-worker-left-at-a-slow-limits-end.md) | Fixed | No worker is left to probe at the end of a slow limit |
+| [Y-712](Y-712-stopped-adapter-found-too-late.md) | Fixed | An adapter that the host has stopped is taken to hang |
+| [Fetch called a silent keepers file lost](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |
+| [Trimmed copy taken for whole](trimmed-copy-taken-for-whole.md) | Fixed | A trimmed copy was taken for a whole one when one read was lost |
+| [Verdict showed a failure with one copy](verdict-showed-a-failure-with-one-copy.md) | Fixed in part | The verdict showed a violation that only one machine had |
