@@ -40,9 +40,12 @@ A driver that sent nothing for the load's timeout counted as stalled, which bega
 | The slow node's CPU time | Phase | Before, keys a second | After |
 | --- | --- | ---: | ---: |
 | 2 ms in 100 | Final reads | 1,536; 1,823 | 2,000; 1,694 |
+| 50 ms in 1,000 | Final reads | 12,100; 16,000; 14,000 | 13,000; 12,700; 13,500 |
+| 50 ms in 1,000, after 15 s of load | Final reads | 21,300; 17,300 | 21,000; 21,800 |
 | 2 ms in 100 | FIFO drain | 143 | 144 |
+| 50 ms in 1,000 | FIFO drain | 740; 590; 620 | 1,230; 900; 1,200 |
 
-There is no gain at 2 ms in 100, where the node's own CPU time seems to be the limit.
+The drain of a node that stalls is 1.7 times as fast. **The final reads show no gain beyond the noise.** These runs had one page of keys, and all their processes shared 4 cores, so they may be too small for the waits of a fleet. At 2 ms in 100 the node's own CPU time seems to be the limit. No change was measured by itself.
 
 **A wrong guess:** that a slow node only needs a deep pipeline. The first version had no limit until a read timed out. At 2 ms in 100, two of its three runs were `invalid`, where the old code passed. In the one that we traced, the node had fallen behind its peers and refused every read, and 500 retries a second kept it there for 30 s. Hence the window by delay, which a refusal halves too.
 
