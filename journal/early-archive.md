@@ -46,7 +46,7 @@ Reading 28 GB again would take minutes on a cloud disk, so damage that leaves no
 
 ## Measured
 
-MEASURED
+`bench/fleet/archive-time` times a run from its verdict until it is archived.
 
 ## What is left
 
