@@ -46,7 +46,15 @@ Reading 28 GB again would take minutes on a cloud disk, so damage that leaves no
 
 ## Measured
 
-`bench/fleet/archive-time` times a run from its verdict until it is archived.
+`bench/fleet/archive-time` times a run from its verdict until it is archived and its command has exited. These are three alternate runs of each, with `--duration 30s --rate 600`: debug builds, eight agents on three cores of a busy machine, and folders in memory.
+
+| | Before | After |
+| --- | --- | --- |
+| The archive, MiB | 950, 950, 634 | 629, 630, 635 |
+| To archive, s | 9.2, 8.8, 8.9 | 3.1, 4.4, 3.8 |
+| To fetch it all, s | 5.3, 4.6, 6.0 | 3.8, 5.6, 4.1 |
+
+That load writes 21 MB/s, so the last 10 s, which are the tail, are up to a third of its record. A night's tail is about 10 MB and a chunk of each stream, beside its events, facts and logs. **A night has not been run, so that it ends in tens of seconds is an extrapolation.** The fetch's gain is within the noise.
 
 ## What is left
 
