@@ -236,6 +236,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!([0, 1, true]),
         json!("logs"),
         json!(["m1"]),
+        json!(["attempt-1", [["secret-file", hash]]]),
         json!(["nodes"]),
         json!([1, needs]),
         json!({ "needs": needs, "clusters": 2, "coordinator": "m1", "returned": ["m2"] }),
@@ -345,6 +346,7 @@ impl Caller {
             json!({ "Deposit": { "run": run, "path": "secret-file", "controller": null } }),
             json!({ "Withdraw": { "run": run, "path": "secret-file" } }),
             json!({ "Replicate": { "team": "red", "run": self.reds_archive.0, "path": self.reds_archive.1 } }),
+            json!({ "ReadPart": { "run": run, "path": "secret-file", "range": { "start": 0, "end": 99 } } }),
         ];
         for order in orders.into_iter().flat_map(|order| [forger.mutate(order.clone()), order]) {
             let Ok(order) = serde_json::from_value(order) else { continue };
@@ -379,6 +381,7 @@ enum Order {
     Deposit { run: String, path: String, controller: Option<String> },
     Withdraw { run: String, path: String },
     Replicate { team: String, run: String, path: String },
+    ReadPart { run: String, path: String, range: std::ops::Range<u64> },
 }
 
 struct Forger {
