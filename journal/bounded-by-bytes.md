@@ -37,6 +37,11 @@ Peak anonymous memory in MiB, of debug builds on three busy cores, one run each.
 | | 248,000 now | 40 | | | 151 | |
 | Scattered registers | Under 5 million before | | | | | 1,400 |
 | | 4.4 million now | | | | | 250 |
+| A correct log, for 30 s at 15,000 op/s | Now | 83 | 5 | 4 | 179 | 145 |
+| Correct transactions, likewise | Now | 40 | 5 | 4 | 130 | 114 |
+| Transactions with write skew on 912 groups | Now | 43 | 65 | 169 | 146 | 114 |
+
+The last three used `check -j 3`.
 
 ## What still grows
 
