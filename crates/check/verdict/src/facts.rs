@@ -17,7 +17,7 @@ use crate::attribution::{Answer, Timeline};
 use crate::availability::Spans;
 use crate::migration::Version;
 use crate::segments::EarlierSegment;
-use crate::{Hosts, Reason, SimulationFacts, Violation};
+use crate::{Hosts, Reason, SimulationFacts, Violation, Withdrawals};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
 const MAX_LISTED_EXITS: usize = 1000;
@@ -83,6 +83,8 @@ pub struct Facts {
     /// The kinds of those violations after which the controller looked at the nodes and their hosts, and found no excuse.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unexcused: BTreeSet<Anomaly>,
+    #[serde(default, skip_serializing_if = "Withdrawals::is_empty")]
+    pub withdrawals: Withdrawals,
     /// The recovery limits that the store was seen to miss while the run went on, up to a limit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<results::StoreFailure>,
@@ -125,33 +127,38 @@ pub struct Event {
 
 impl Facts {
     /// Adds events that come from elsewhere than the record, unless the log has them.
-    pub fn add_events(&mut self, events: Vec<LoggedEvent>) {
+    pub fn add_events(&mut self, mut events: Vec<LoggedEvent>) {
+        events.retain(|logged| !logged.repeats_episode());
         let events = missing_from(&self.log, events);
         self.unrecorded.extend(events.iter().cloned());
         self.log.extend(events);
     }
 
-    /// Takes the log from `record`, and keeps the events that it lacks.
-    pub fn read_events(&mut self, record: &Record) -> Result<()> {
-        let mut log = Vec::new();
-        let gaps = record.each_event(|json| LoggedEvent::from_json(json).map(|event| log.push(event)));
+    /// Takes the log from `record`, and keeps the events that it lacks. Returns how many it has of each source.
+    pub fn read_events(&mut self, record: &Record) -> Result<BTreeMap<String, usize>> {
+        let (mut log, mut counts, is_sealed) = (Vec::new(), BTreeMap::new(), record.manifest().is_some());
+        let gaps = record.each_event(|json| {
+            let logged = LoggedEvent::from_json(json)?;
+            *counts.entry(logged.source.clone()).or_default() += 1;
+            log.extend((!is_sealed || !logged.repeats_episode()).then_some(logged));
+            serde_json::Result::Ok(())
+        });
         self.log_gaps = Some(gaps.context(
             "the record has an event that this version of Faultline does not know; use the version that wrote it",
         )?);
-        if record.manifest().is_none() {
+        if !is_sealed {
             self.add_prefix(&log);
+            log.retain(|logged| !logged.repeats_episode());
         }
         let mut others = std::mem::replace(&mut self.log, log);
         others.append(&mut self.unrecorded);
         self.add_events(others);
-        Ok(())
+        Ok(counts)
     }
 
     /// These facts, with the events that `other` has read.
-    pub fn with_events_of(self, other: &Facts) -> Facts {
-        let (log, log_gaps, unrecorded) =
-            (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
-        Facts { log, log_gaps, unrecorded, prefix: other.prefix.clone(), ..self }
+    pub fn with_events_of(self, Facts { log, log_gaps, unrecorded, prefix, .. }: Facts) -> Facts {
+        Facts { log, log_gaps, unrecorded, prefix, ..self }
     }
 
     /// Whether the run was ended early on purpose, by a cancellation or at its first violation. It then lacks evidence, such
@@ -197,6 +204,13 @@ impl Facts {
         let mut drains = self.drained_at.iter().filter(|(_, began)| began.0 <= first.0).peekable();
         let still_stands = |(key, began): (&u64, &Time)| first_end(*key).is_some_and(|end| end.0 <= began.0);
         (drains.peek().is_none() || drains.any(still_stands)).then_some(first)
+    }
+
+    /// Whether the `violation` is the loss of a message that the early drain of that queue looked for.
+    pub(crate) fn is_loss_at_early_drain(&self, violation: &Violation, key: u64) -> bool {
+        let Some(began) = self.drained_at.get(&key) else { return false };
+        violation.key == record::key_name(key)
+            && violation.first_end_of_loss().is_some_and(|end| end.0 <= began.0)
     }
 
     /// The unplanned events, with the first exits that something accounts for, in order of time.
@@ -258,6 +272,7 @@ impl Facts {
             drivers: Vec::new(),
             confirmed: Vec::new(),
             unexcused: BTreeSet::new(),
+            withdrawals: Withdrawals::default(),
             missed: Vec::new(),
             failed_first_start: None,
             clocks_are_suspect: false,
@@ -274,7 +289,9 @@ impl Facts {
 /// Each of the `events` that `log` lacks, once.
 pub(crate) fn missing_from(log: &[LoggedEvent], mut events: Vec<LoggedEvent>) -> Vec<LoggedEvent> {
     if !events.is_empty() {
-        let mut known: HashSet<_> = log.iter().map(LoggedEvent::to_json).collect();
+        let times = HashSet::<_>::from_iter(events.iter().map(|event| event.during.until.0));
+        let alike = log.iter().filter(|logged| times.contains(&logged.during.until.0));
+        let mut known: HashSet<_> = alike.map(LoggedEvent::to_json).collect();
         events.retain(|event| known.insert(event.to_json()));
     }
     events

@@ -13,6 +13,7 @@ mod checks;
 mod circumstances;
 mod clock_jumps;
 mod code_coverage;
+mod confirmed_file;
 mod coverage;
 mod decision;
 mod earlier_latency;
@@ -32,9 +33,11 @@ mod result;
 mod rules;
 mod run_dir;
 pub mod segments;
+mod shallow_json;
 mod signatures;
 mod simulation;
 mod store_failures;
+mod withdrawals;
 
 pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
@@ -47,6 +50,7 @@ pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::{failed_check, time_to_fail};
 pub use circumstances::Circumstances;
 pub use code_coverage::CodeCoverage;
+pub use confirmed_file::{Addition, ConfirmedFile};
 pub use coverage::{TESTERS_MIN_SHARE, exceeds_allowance};
 pub use decision::{KeyCounts, Listing, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
@@ -68,6 +72,7 @@ pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
 pub use signatures::{Against, Failure, Gone};
 pub use simulation::SimulationFacts;
 pub use store_failures::unrecovered_nodes;
+pub use withdrawals::Withdrawals;
 
 /// The file in a result's folder that holds the [`RunVerdict`], with the other figures of the check or run.
 pub const RESULT_FILE: &str = "result.json";

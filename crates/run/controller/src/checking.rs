@@ -25,6 +25,7 @@ use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir};
 
 use crate::Mode;
+use crate::disk_needs::disk_needed;
 use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 use crate::world::blocking;
@@ -41,11 +42,23 @@ const LOGS: &str = "logs";
 impl Run {
     /// Returns the next phase.
     pub(crate) async fn check_and_save(&self) -> Result<Phase> {
+        let (next, is_unarchived) = self.check_and_save_once().await?;
+        // A file that was copied hours ago may have been damaged since, and no keeper takes such a file.
+        if is_unarchived && self.world.drop_damaged_copies().await {
+            self.note_event("checking was restarted: the controller's copy of the record was damaged".into())
+                .await?;
+            return Ok(self.check_and_save_once().await?.0);
+        }
+        Ok(next)
+    }
+
+    /// Returns the next phase, and whether archiving has failed.
+    async fn check_and_save_once(&self) -> Result<(Phase, bool)> {
         let is_on_fleet = self.run_spec.mode == Mode::Fleet;
         if is_on_fleet {
             // A predecessor's archive stands: since then, part of the record may have been lost.
             if self.context.access.team()?.get(&Archived::ALL.key(&self.context.run)).await?.is_some() {
-                return Ok(Phase::Done);
+                return Ok((Phase::Done, false));
             }
             self.store.put(&RESULT_MACHINE, &None).await?;
         }
@@ -53,7 +66,7 @@ impl Run {
         self.check_with_retries().await?;
         if let Some(ended) = self.state().ended {
             if !is_on_fleet || self.await_second_copy(ended).await? {
-                return Ok(Phase::Replacing);
+                return Ok((Phase::Replacing, false));
             }
             // The segment is now the run's last.
             self.check_with_retries().await?;
@@ -63,9 +76,10 @@ impl Run {
             // The verdict does not depend on the archive. A run that is not archived stays on its machines.
             if let Err(error) = self.archive().await {
                 warn!("{error:#}");
+                return Ok((Phase::Done, true));
             }
         }
-        Ok(Phase::Done)
+        Ok((Phase::Done, false))
     }
 
     async fn check_with_retries(&self) -> Result<()> {
@@ -95,7 +109,7 @@ impl Run {
         let gathered: Vec<_> = join_all(whole).await.into_iter().flatten().collect();
         let mut absent = self.run_spec.machine_names();
         absent.retain(|name| *name != self.context.machine && !gathered.contains(name));
-        self.world.archive(&absent).await
+        self.world.archive(&absent, disk_needed(&self.run_spec.plan, Mode::Fleet, false)).await
     }
 
     /// A machine may have come back without its disk.
@@ -119,7 +133,7 @@ impl Run {
             Some((mut analysis, checkers)) => {
                 let (values, mut has_redeliveries) = (verdict::unrecorded_values(&facts), false);
                 if let Some(manifest) = manifest.as_ref().filter(|_| !values.is_empty()) {
-                    self.gather_record(manifest).await?;
+                    self.gather_record_to_read(manifest).await?;
                     is_gathered = true;
                     let record = blocking(|| Record::open(&self.run_dir.record()))?;
                     analysis.never_sent = blocking(|| analysis::never_sent(&record, values));
@@ -134,7 +148,8 @@ impl Run {
             }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
-        let mut facts = self.last_facts(&facts).await?;
+        let mut facts = self.last_facts(facts).await?;
+        facts.withdrawals = verdict::Withdrawals::of(&facts, &analysis);
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
         if !result.failures_to_attach().is_empty() || !result.run_verdict.violations().is_empty() {
             self.gather_failed_nodes(result.failures_to_attach()).await;
@@ -146,6 +161,7 @@ impl Run {
             false => facts.earlier.clear(),
         }
         blocking(|| self.run_dir.save_facts(&facts))?;
+        self.await_overdue_copies().await;
         // A local run needs no early headline, since its whole result is ready at once. Unsaved disks would change it.
         let saves_disks = self.run_spec.plan.tester.save_disks && is_last;
         if self.run_spec.mode == Mode::Fleet && is_last && !saves_disks {
@@ -219,10 +235,11 @@ impl Run {
         if let Some(manifest) = manifest.filter(|_| self.run_spec.mode == Mode::Fleet) {
             self.world.collect_events(manifest, &self.run_dir.record()).await?;
         }
-        let mut facts = Facts { log: self.world.known_events(), ..self.facts_without_events().await? };
+        let mut facts = self.facts_without_events().await?;
         let record = blocking(|| Record::open(&self.run_dir.record())).unwrap_or_default();
         let record = manifest.cloned().into_iter().fold(record, Record::sealed_by);
-        blocking(|| facts.read_events(&record))?;
+        let recorded = blocking(|| facts.read_events(&record))?;
+        blocking(|| facts.add_events(self.world.known_events(&recorded)));
         Ok(facts)
     }
 
@@ -252,7 +269,9 @@ impl Run {
         }
     }
 
-    async fn last_facts(&self, sealed: &Facts) -> Result<Facts> {
+    async fn last_facts(&self, mut sealed: Facts) -> Result<Facts> {
+        // The journal is read again, and a night's is too large to hold twice.
+        sealed.journal = Default::default();
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
         let (answers, usage, hosts, collected, ()) = tokio::join!(
@@ -333,10 +352,16 @@ impl Run {
     /// Checks what is left of the record in this process, as `faultline check` would.
     async fn check_alone(&self, manifest: Option<&Manifest>, facts: &Facts) -> Result<Analysis> {
         if let Some(manifest) = manifest {
-            self.gather_record(manifest).await?;
+            self.gather_record_to_read(manifest).await?;
         }
         let (check_config, evidence) = (CheckConfig::after(facts), self.run_dir.evidence());
         Ok(blocking(|| analysis::check_run(&self.run_dir, facts, &check_config, Some(&evidence)))?.1)
+    }
+
+    /// Damage to an early copy would read as a gap, although the recorders have the frames.
+    async fn gather_record_to_read(&self, manifest: &Manifest) -> Result<()> {
+        self.world.drop_damaged_copies().await;
+        self.gather_record(manifest).await
     }
 
     async fn gather_record(&self, manifest: &Manifest) -> Result<()> {
@@ -350,6 +375,15 @@ impl Run {
 
     async fn gather_evidence(&self, checker: &RoleInstance) -> Result<()> {
         let to = self.run_dir.evidence().join(analysis::streaming::evidence_file(checker.slot.index));
+        if self.run_spec.mode == Mode::Fleet {
+            let from = checker.id().folder().join(&live_check::EVIDENCE_FILE.parse()?);
+            let collected =
+                self.world.collect_evidence(&self.machines.agent(&checker.machine)?, &from, &to).await;
+            // A link to this machine's own file needs no room.
+            if collected.is_ok() || checker.machine != self.context.machine {
+                return collected;
+            }
+        }
         self.fetch_role_file(checker, live_check::EVIDENCE_FILE, &to).await
     }
 

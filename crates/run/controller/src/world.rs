@@ -2,12 +2,13 @@
 //!
 //! These use threads and streaming connections, so the simulation replaces them.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 
 use agent::{Agent, RelativePath, Reservation, archive};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use async_trait::async_trait;
 use clock::Bounds;
 use clock_sync::Follower;
@@ -19,6 +20,8 @@ use recorder::{Policy, RecordedLog, StreamManager};
 use results::event_log::{EventLog, LoggedEvent};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
+use crate::early_copy::EarlyCopy;
+
 #[async_trait]
 pub(crate) trait World: Send + Sync {
     /// Bounds on the run's time. `None` if no clock has answered recently.
@@ -27,8 +30,9 @@ pub(crate) trait World: Send + Sync {
     async fn stamp(&self) -> Time;
 
     fn log(&self) -> Arc<dyn EventLog>;
-    /// The events that this process has read or appended, which a damaged record may lack.
-    fn known_events(&self) -> Vec<LoggedEvent>;
+    /// The events that this process has read or appended, unless they are among the first so many of each source,
+    /// which are `recorded`.
+    fn known_events(&self, recorded: &BTreeMap<String, usize>) -> Vec<LoggedEvent>;
     fn record_health(&self) -> recorder::Health;
     /// Acknowledges the record and restores its copies. Returns only if the coordination store fails.
     async fn maintain_record(&self) -> Result<Infallible>;
@@ -41,11 +45,16 @@ pub(crate) trait World: Send + Sync {
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
     /// Likewise for its events.
     async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
+    /// Copies the evidence of a checker that has concluded to `to`.
+    async fn collect_evidence(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
+    /// Reads all that was copied early, and drops what is damaged, so that it is collected again. Returns whether any was.
+    async fn drop_damaged_copies(&self) -> bool;
 
     /// Copies a file of the run's folder on another machine to `to`.
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
-    /// Copies this machine's run folder to the fleet's archive. The folder lacks the files of the `absent` machines.
-    async fn archive(&self, absent: &[MachineName]) -> Result<()>;
+    /// Copies this machine's run folder to the fleet's archive. The folder lacks the files of the `absent` machines. The run
+    /// needed that much `room` on a machine.
+    async fn archive(&self, absent: &[MachineName], room: u64) -> Result<()>;
     /// Frees the run's machines, whose agents then stop every role.
     async fn release_machines(&self) -> Result<()>;
 }
@@ -55,10 +64,11 @@ pub(crate) struct RealWorld {
     follower: Follower,
     log: Arc<RecordedLog>,
     streams: StreamManager,
+    early_copy: Arc<EarlyCopy>,
 }
 
 impl RealWorld {
-    pub fn start(context: &RoleContext, policy: Policy) -> Result<RealWorld> {
+    pub fn start(context: &RoleContext, policy: Policy, early_copy: Arc<EarlyCopy>) -> Result<RealWorld> {
         let follower = Follower::start(context, context.clock.clone())?;
         let stamp = stamps_of(follower.clone());
         Ok(RealWorld {
@@ -66,6 +76,7 @@ impl RealWorld {
             follower,
             log: Arc::new(RecordedLog::open(context, policy)),
             streams: StreamManager::of_run(&context.store, &context.dialer, policy, stamp),
+            early_copy,
         })
     }
 }
@@ -91,8 +102,8 @@ impl World for RealWorld {
         self.log.clone()
     }
 
-    fn known_events(&self) -> Vec<LoggedEvent> {
-        self.log.known()
+    fn known_events(&self, recorded: &BTreeMap<String, usize>) -> Vec<LoggedEvent> {
+        self.log.known_beyond(recorded)
     }
 
     fn record_health(&self) -> recorder::Health {
@@ -120,19 +131,29 @@ impl World for RealWorld {
     }
 
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.streams.collect(manifest, folder).await
+        self.early_copy.collect(manifest, &manifest.streams, folder).await?;
+        blocking(|| manifest.save(folder)).context("can't save the record's manifest")
     }
 
     async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        self.streams.collect_events(manifest, folder).await
+        self.early_copy.collect(manifest, &manifest.event_streams, folder).await
+    }
+
+    async fn collect_evidence(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {
+        self.early_copy.collect_evidence(agent, path, to).await
+    }
+
+    async fn drop_damaged_copies(&self) -> bool {
+        let staging = self.early_copy.staging.clone();
+        on_other_thread(move || Ok(staging.remove_damaged())).await.unwrap_or(false)
     }
 
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {
         agent.download(path, to).await
     }
 
-    async fn archive(&self, absent: &[MachineName]) -> Result<()> {
-        archive::save_for(&self.context, &self.context.run_folder, absent).await.map(drop)
+    async fn archive(&self, absent: &[MachineName], room: u64) -> Result<()> {
+        archive::save_for(&self.context, &self.context.run_folder, absent, room).await.map(drop)
     }
 
     async fn release_machines(&self) -> Result<()> {

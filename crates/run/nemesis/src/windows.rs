@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use history::{Interval, Time};
 use parking_lot::Mutex;
-use results::event_log::{EventLog, HealthEvent, LogError, RunEvent, ServiceEvent};
+use results::event_log::{EventLog, HealthEvent, LogError, LoggedEvent, RunEvent, ServiceEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -33,6 +33,8 @@ pub(crate) struct Windows {
 
 struct State {
     is_open: bool,
+    /// Whether a script opened it, and has yet to end.
+    is_within_script: bool,
     opened: Time,
     /// When the store was first found ready in the open window.
     ready: Option<Time>,
@@ -59,32 +61,44 @@ pub(crate) struct Paused {
 }
 
 impl Windows {
-    pub async fn new(
+    pub fn new(
         cluster: Arc<dyn Cluster>,
         log: Arc<dyn EventLog>,
+        logged: &[LoggedEvent],
         has_episodes: bool,
-    ) -> Result<Windows> {
+    ) -> Windows {
         let (mut inherited, mut stopped_waiting, mut is_first) = (None::<Inherited>, None, !has_episodes);
-        for logged in log.read(0).await? {
+        let mut within_script = None;
+        for logged in logged {
             let opened =
                 |is_awaited_by_action| Some(Inherited { opened: logged.during.from, is_awaited_by_action });
             match logged.event {
-                RunEvent::Service(ServiceEvent::Healed) => inherited = inherited.or(opened(false)),
+                RunEvent::Service(ServiceEvent::Healed) => {
+                    (inherited, within_script) = (inherited.or(opened(false)), None)
+                }
+                RunEvent::Service(ServiceEvent::HealedWithinScript) => {
+                    within_script = Some(logged.during.from)
+                }
                 RunEvent::Service(ServiceEvent::HealedWithinAction) => inherited = opened(true),
                 RunEvent::Service(
                     ServiceEvent::Disturbed
                     | ServiceEvent::Interrupted
                     | ServiceEvent::RestartedAfterDiskFault { .. },
-                ) => (inherited, is_first) = (None, false),
+                ) => (inherited, within_script, is_first) = (None, None, false),
                 RunEvent::Health(HealthEvent::ClusterWatched) => stopped_waiting = Some(logged.during.until),
                 _ => {}
             }
         }
         let now = cluster.now().latest;
+        if let Some(from) = within_script {
+            // The predecessor may have injected the script's next fault, and been lost before that was recorded.
+            log.append(Interval { from, until: now }, RunEvent::Service(ServiceEvent::Interrupted));
+        }
         // The load begins only once the store is ready.
         let (ready, watched) = (is_first.then_some(now), Interval { from: now, until: now });
         let state = Mutex::new(State {
             is_open: is_first,
+            is_within_script: false,
             opened: now,
             ready,
             refusals: VecDeque::new(),
@@ -93,7 +107,7 @@ impl Windows {
             stopped_waiting,
             overdue_since: None,
         });
-        Ok(Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state })
+        Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state }
     }
 
     pub fn append(&self, during: Interval, event: ServiceEvent) {
@@ -124,11 +138,15 @@ impl Windows {
         }
     }
 
-    /// Logs that the cluster is `healed`, unless a window is open.
+    /// Logs that the cluster is `healed`, unless a window is open. One that a script has left open goes on, and now owes more.
     pub fn open(&self, healed: ServiceEvent) {
         let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.is_open, true) {
+        let is_new = !std::mem::replace(&mut state.is_open, true);
+        if is_new {
             state.opened = self.cluster.now().earliest;
+        }
+        if is_new || state.is_within_script {
+            state.is_within_script = healed == ServiceEvent::HealedWithinScript;
             self.append_now(healed);
         }
     }

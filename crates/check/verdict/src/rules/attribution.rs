@@ -11,6 +11,7 @@ use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::{Answer, Effect, Excuse, Timeline};
 use crate::rules::{clients, hidden_messages};
+use crate::withdrawals::first_loss;
 use crate::{ClockReport, Facts, Tally, Violation, known};
 
 /// The violations and failures that are the store's own.
@@ -91,16 +92,11 @@ impl Attribution {
     /// One witness from before the first such excuse proves the store wrong, and then all violations are reported. A known
     /// violation proves nothing of any other kind.
     fn allow_for_lost_data(&mut self, facts: &Facts, excuses: &[Excuse]) {
-        let losses = excuses.iter().filter(|excuse| excuse.effects.contains(&Effect::DataLoss));
-        let Some(Excuse { during, why, .. }) = losses.min_by_key(|excuse| excuse.during.from.0) else {
-            return;
-        };
+        let Some((from, why)) = &first_loss(facts, excuses) else { return };
         let (tally, model) = (&self.tally, facts.plan.workload.model);
-        let early =
-            |kind| if has_a_time(kind, model) { tally.witnesses_before(kind, during.from) } else { 0 };
+        let early = |kind| if has_a_time(kind, model) { tally.witnesses_before(kind, *from) } else { 0 };
         let first = facts.first_confirmed_given(|queue| tally.first_end_of_loss(queue));
-        let earlier =
-            tally.kinds().map(early).sum::<u64>().max(first.is_some_and(|at| at.0 < during.from.0).into());
+        let earlier = tally.kinds().map(early).sum::<u64>().max(first.is_some_and(|at| at.0 < from.0).into());
         let (known, new): (Vec<_>, Vec<_>) =
             tally.kinds().partition(|&kind| known::lists_anomaly(&facts.plan, kind));
         let violated = self.tally.keys().violated;
@@ -144,8 +140,7 @@ impl Attribution {
 /// The kinds of the `confirmed` violations that no event or host's problem in `facts` can excuse. The answer is final if the
 /// nodes and their hosts were looked at after the violations were confirmed.
 pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
-    let losses = facts.timeline().excuses().into_iter().filter(|it| it.effects.contains(&Effect::DataLoss));
-    let first_loss = losses.map(|excuse| excuse.during.from.0).min();
+    let first_loss = first_loss(facts, &facts.timeline().excuses()).map(|(from, _)| from.0);
     let is_unexcused = |violation: &&Violation| {
         let seen = last_observation(violation, facts.plan.workload.model);
         let seen = seen.or_else(|| facts.first_confirmed(&facts.confirmed));

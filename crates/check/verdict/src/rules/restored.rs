@@ -20,19 +20,24 @@ pub(crate) struct Restored {
 }
 
 impl Restored {
-    /// `is_whole` says that `tally` counts every key of the run.
+    /// `is_whole` says that `tally` counts every key of the run. `delivered_late` is as in the analysis.
     pub fn add_to(
         tally: &mut Tally,
         facts: &Facts,
         clock: &ClockReport,
         manifest: Option<&Manifest>,
+        delivered_late: &BTreeSet<u64>,
         is_whole: bool,
     ) -> Restored {
         let before = tally.keys().violated;
         let trusts_clocks =
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
+        let delivered_late = delivered_late | &facts.withdrawals.delivered_late;
+        let is_refuted =
+            |found: &&Violation| delivered_late.iter().any(|&key| facts.is_loss_at_early_drain(found, key));
+        let (mut refuted, standing): (Vec<_>, Vec<_>) = facts.confirmed.iter().partition(is_refuted);
         let certain =
-            facts.confirmed.iter().filter(|violation| trusts_clocks || violation.holds_under_any_clock());
+            standing.into_iter().filter(|violation| trusts_clocks || violation.holds_under_any_clock());
         let mut unexamined = BTreeSet::new();
         if may_lack_excuses(facts, manifest) {
             let is_proved =
@@ -46,6 +51,7 @@ impl Restored {
                 && record::key_number(&found.key).is_some_and(|key| facts.drained_at.contains_key(&key))
         };
         let (delivered, contradicted): (Vec<_>, Vec<_>) = contradicted.partition(was_drained);
+        refuted.extend(delivered);
         let mut doubts =
             Vec::from_iter(contradicted.into_iter().map(|found| {
                 format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
@@ -59,12 +65,12 @@ impl Restored {
                 count(restored, "key")
             )
         });
-        Restored { doubts, unexamined, notes: note.into_iter().chain(delivered_late(&delivered)).collect() }
+        Restored { doubts, unexamined, notes: note.into_iter().chain(late_deliveries(&refuted)).collect() }
     }
 }
 
 /// The run has announced these losses, so its result says what became of them.
-fn delivered_late(losses: &[&Violation]) -> Option<String> {
+fn late_deliveries(losses: &[&Violation]) -> Option<String> {
     let queues = BTreeSet::from_iter(losses.iter().map(|loss| loss.key.as_str()));
     let others =
         (queues.len() > 1).then(|| format!(" and {}", count(queues.len() as u64 - 1, "other queue")));

@@ -45,7 +45,7 @@ macro_rules! scripts {
 
 scripts! {
     checks: [commands, restores, starvation],
-    attribution: [early_drains, exits, exposure, hangs, kills, repairs, silence],
+    attribution: [early_drains, exits, exposure, first_start, hangs, kills, repairs, silence],
     incidents: [harm, suspensions, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
@@ -161,6 +161,60 @@ fn a_kept_violation_needs_a_look_at_its_nodes_and_their_hosts() {
     assert_eq!(["", "facts unexcused = ['stale-read']"].map(violations), [0; 2]);
     let kept = ["facts unexcused = ['lost-write']", "facts checked = '@31'", "facts ran_as = 5"];
     assert_eq!(kept.map(violations), [1; 3]);
+}
+
+/// How many violations are listed once the record is lost, but for the sight of these queues' late deliveries.
+fn violations_without_the_record(facts: &verdict::Facts, delivered_late: &[u64]) -> usize {
+    let mut analysis =
+        verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(facts));
+    analysis.delivered_late.extend(delivered_late);
+    verdict::conclude(facts, None, &analysis).run_verdict.violations().len()
+}
+
+#[test]
+fn a_message_that_came_after_an_early_drain_is_not_lost_with_the_record() {
+    let facts = |enqueued: &str| {
+        let script = format!(
+            "0..30 load; facts checked = '@31'; facts drained_at = {{ 0 = '@5' }}; \
+             facts confirmed = [{{ key = 'k0', kind = 'lost-write', explanation = '', witness = [{{ start = '@1', end = '{enqueued}' }}] }}]"
+        );
+        Run::of(script.split("; ")).facts
+    };
+    let mut early = facts("@2");
+    assert_eq!([&[][..], &[1], &[0]].map(|keys| violations_without_the_record(&early, keys)), [1, 1, 0]);
+    assert_eq!(
+        violations_without_the_record(&facts("@9"), &[0]),
+        1,
+        "the drain did not look for that message"
+    );
+    early.withdrawals.delivered_late.insert(0);
+    assert_eq!(violations_without_the_record(&early, &[]), 0);
+}
+
+#[test]
+fn a_finished_run_keeps_the_excuse_of_a_violation_although_its_events_are_lost() {
+    let violations = |seen: &str| {
+        let script = format!(
+            "0..30 load; facts checked = '@31'; 20 exit n2 137 outside_signal = 'seen'; \
+             facts confirmed = [{{ key = 'k', kind = 'stale-read', explanation = '', witness = [{{ start = '@1', end = '{seen}' }}] }}]"
+        );
+        let mut facts = Run::of(script.split("; ")).facts;
+        let nothing =
+            verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
+        facts.withdrawals = verdict::Withdrawals::of(&facts, &nothing);
+        // The saved facts have no events.
+        violations_without_the_record(&serde_json::from_value(serde_json::json!(facts)).unwrap(), &[])
+    };
+    assert_eq!(["@10", "@25"].map(violations), [1, 0]);
+}
+
+/// n3 sleeps after its restart, and no node serves without it. Only n1 waits for a processor.
+#[test]
+fn known_bug_y_602_another_nodes_wait_does_not_explain_the_silence_of_the_whole_store() {
+    let script = "plan store.ready.heal = '4s'; 0..60 load; 0..20 starved 50 delay=10; 0..20 delayed n1 10; \
+                  2..3 fault kill = ['n3'], ending = 'Interrupted', was_starved = true; 3 healed; 3..8.9 fail; 9 ready; \
+                  12..13 fault kill = ['n3']; 13 healed; 14 ready";
+    assert_ne!(Run::of(script.split("; ")).reasons(), ["pass"]);
 }
 
 #[test]

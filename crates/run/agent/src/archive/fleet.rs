@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use tokio_util::io::InspectReader;
 
 use super::{Condition, Depth};
+use crate::request::LinkStaged;
 use crate::transfer::{Keep, Transfer, TransferRequest};
 use crate::{Agent, FileInfo, Layout, RelativePath};
 
@@ -51,6 +52,13 @@ pub trait Fleet: Send + Sync {
     async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool>;
     /// An upload that fails may still be stored, at any later time.
     async fn deposit(&self, machine: &MachineName, upload: Upload<'_>) -> Result<()>;
+    /// Links into the `attempt` those of its `files` that the machine has [staged](super::Staging), and says which they were.
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>>;
     /// Copies an archived file to `to`, unless it has another hash than the one given.
     async fn withdraw(
         &self,
@@ -92,12 +100,40 @@ pub struct Agents {
     known: Mutex<BTreeMap<MachineName, Agent>>,
     /// Machines that answer although they are not in the fleet.
     pub former_members: Vec<Machine>,
+    pub preference: Preference,
+}
+
+/// Which machines make the best keepers of a run.
+#[derive(Default)]
+pub struct Preference {
+    /// The free space that a keeper should have before it takes its copy.
+    pub room: u64,
+    /// The machines that have staged most of the run, in order, each with the room that it would have with none of the run's files.
+    staged: Vec<(MachineName, u64)>,
+}
+
+impl Preference {
+    /// The best keeper has the lowest.
+    fn rank(&self, machine: &MachineName, free_bytes: u64) -> (bool, usize) {
+        match self.staged.iter().position(|(name, _)| name == machine) {
+            Some(index) => (self.staged[index].1 < self.room, index),
+            None => (free_bytes < self.room, usize::MAX),
+        }
+    }
 }
 
 impl Agents {
     pub fn new(access: &Access, team: &Team, run: &RunId, controller: Option<RoleName>) -> Agents {
         let (access, team, run) = (access.clone(), team.clone(), run.clone());
-        Agents { access, team, run, controller, known: Mutex::default(), former_members: Vec::new() }
+        let (known, former_members, preference) = Default::default();
+        Agents { access, team, run, controller, known, former_members, preference }
+    }
+
+    /// Notes that the machine has staged most of the run, if it answers.
+    pub async fn prefer_staged(&mut self, machine: MachineName) {
+        if let Ok(disk) = async { self.agent(&machine).await?.disk_use().await }.await {
+            self.preference.staged.push((machine, disk.room.saturating_add(disk.run)));
+        }
     }
 
     async fn agent(&self, name: &MachineName) -> Result<Agent> {
@@ -127,7 +163,7 @@ impl Agents {
 
 #[async_trait]
 impl Fleet for Agents {
-    /// Those that hosted the run's nodes come first: they are idle by now and hold no part of the record, whereas
+    /// Among those of one [rank](Preference::rank), the first are those that hosted the run's nodes: they are idle by now and hold no part of the record, whereas
     /// others may carry another run's load. Sick and drained machines come last.
     async fn machines(&self) -> Result<Vec<MachineName>> {
         let run_store = self.access.store.of_run(&self.team, &self.run);
@@ -141,7 +177,9 @@ impl Fleet for Agents {
         let mut members = Member::all(&self.access.store).await?;
         members.sort_by_cached_key(|member| {
             let is_out = !matches!(member.state(), State::Healthy | State::Degraded | State::Checking);
-            (is_out, !is_idle(&member.machine), sort_key(&member.machine))
+            let free_bytes = member.health.as_ref().map_or(0, |health| health.free_disk_bytes);
+            let rank = self.preference.rank(&member.machine.name, free_bytes);
+            (is_out, rank, !is_idle(&member.machine), sort_key(&member.machine))
         });
         let members = members.iter().map(|member| &member.machine);
         let former =
@@ -171,6 +209,15 @@ impl Fleet for Agents {
         let agent = self.agent(machine).await?;
         let mut transfer = agent.order(TransferRequest::Deposit { run, path, controller }).await?;
         transfer.send_exactly(source, upload.hash, upload.timeout).await
+    }
+
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>> {
+        self.agent(machine).await?.ask(LinkStaged(attempt.clone(), files.to_vec())).await
     }
 
     async fn withdraw(
@@ -230,5 +277,20 @@ impl Fleet for Agents {
 
     async fn download(&self, machine: &MachineName, path: &RelativePath, to: &Path) -> Result<()> {
         self.agent(machine).await?.download(path, to).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_that_would_keep_room_for_the_next_run_is_a_better_keeper_than_one_that_has_staged_this_one()
+    {
+        let name = |name: &str| name.parse::<MachineName>().unwrap();
+        let preference = Preference { room: 60, staged: vec![(name("leader"), 59), (name("standby"), 60)] };
+        let mut machines = [("full", 59), ("leader", 0), ("empty", 100), ("standby", 0)];
+        machines.sort_by_key(|(machine, free_bytes)| preference.rank(&name(machine), *free_bytes));
+        assert_eq!(machines.map(|(machine, _)| machine), ["standby", "empty", "leader", "full"]);
     }
 }

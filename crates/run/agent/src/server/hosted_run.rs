@@ -25,6 +25,7 @@ use sandbox::{
     AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Peer, Program, Sandbox,
     SandboxSpec, Status, Traced,
 };
+use tokio::net::UnixDatagram;
 use tokio::sync::{Mutex, OnceCell, RwLock};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -35,6 +36,7 @@ use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
 use super::process::RoleProcess;
 use super::{Config, blocking, driver_crashes, folder, reserve};
+use crate::archive::Staging;
 use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
@@ -74,6 +76,7 @@ pub struct HostedRun {
     adding: Mutex<()>,
     /// Nodes whose current incarnation is known to be in the coordination store.
     persisted: SyncMutex<BTreeSet<NodeId>>,
+    exit_saved: UnixDatagram,
     /// Each role starts once at most. None waits for another, whose namespace may take the kernel seconds.
     starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
@@ -151,6 +154,7 @@ impl HostedRun {
             is_leaving: Arc::default(),
             eviction: OnceCell::new(),
             interrupter: sandbox.interrupter(),
+            exit_saved: UnixDatagram::from_std(sandbox.exit_saved()?)?,
             sandbox: Arc::new(RwLock::new(Some(sandbox))),
             store: store.of_run(team, run).into(),
             addresses: SyncMutex::new(claim.value.addresses.iter().copied().collect()),
@@ -190,6 +194,9 @@ impl HostedRun {
                 return Ok(());
             }
             folder::take_back(&run)?;
+            if folders.is_fleet() {
+                guard.remove(Staging::of(&run).folder())?;
+            }
             guard.check(&cache.folder)?;
             cache.prune()
         })

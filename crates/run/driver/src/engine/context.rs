@@ -1,7 +1,7 @@
 //! What all the calls of one driver share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use adapters::{Adapter, AdapterFailure, Client, Failure, Received};
@@ -73,8 +73,6 @@ pub struct WorkerContext {
     pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
-    /// How many of the operations in flight are waiting for the record.
-    pub flushing: AtomicUsize,
     pub saturation: Saturation,
     pub adapter_delay: AdapterDelay,
     /// This driver's entry in the latest [`Shares`](crate::Shares).
@@ -88,6 +86,15 @@ pub struct WorkerContext {
 impl WorkerContext {
     pub fn final_reads_timeout(&self, plan: &plan::Plan) -> Duration {
         crate::final_reads_timeout(plan, self.is_unrecovered.load(Ordering::Relaxed))
+    }
+
+    /// The clock for the limit on the final reads or the drain. An [`Unrecovered`](crate::Unrecovered) store has already had its
+    /// slowed limit. If it still answers now and then, a longer silence would hardly ever come.
+    pub fn silence_clock(&self) -> Arc<LimitClock> {
+        match self.is_unrecovered.load(Ordering::Relaxed) {
+            true => Arc::default(),
+            false => self.limit_clock.clone(),
+        }
     }
 
     /// How fast the controller wants this driver's load now.

@@ -17,7 +17,9 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::archive::fleet::{Fleet, Source, Upload};
-use crate::archive::{ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper, MAX_MANIFEST_BYTES, read_limited};
+use crate::archive::{
+    ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper, MAX_MANIFEST_BYTES, Staging, read_limited,
+};
 use crate::server::folder;
 use crate::{FileInfo, RelativePath};
 
@@ -31,6 +33,10 @@ pub struct World {
     pub sharing: Mutex<BTreeSet<MachineName>>,
     pub faults: Mutex<Faults>,
     pub rng: Mutex<StdRng>,
+    /// Every file that has been stored by an upload.
+    pub uploads: Mutex<Vec<(MachineName, RelativePath)>>,
+    /// The reads of names that end with this fail.
+    pub lost_reads: Mutex<Option<&'static str>>,
     root: TempDir,
     locks: [tokio::sync::Mutex<()>; MACHINES],
     /// Uploads that failed for their sender, and are yet to be stored.
@@ -57,6 +63,8 @@ impl World {
             sharing: Mutex::default(),
             faults: Mutex::default(),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
+            uploads: Mutex::default(),
+            lost_reads: Mutex::default(),
             root: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             locks: Default::default(),
             late: Mutex::default(),
@@ -156,7 +164,21 @@ impl Fleet for Arc<World> {
         self.call(machine).await?;
         self.late.lock().retain(|other| *other != pending);
         write(&pending.0, pending.1);
+        self.uploads.lock().push((machine.clone(), upload.name.clone()));
         Ok(())
+    }
+
+    async fn link_staged(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        files: &[(RelativePath, Hash)],
+    ) -> Result<Vec<bool>> {
+        self.call(machine).await?;
+        let (staging, copy) =
+            (Staging::of(&self.run_folder(machine)), attempt.under(&self.archive_folder(machine)));
+        let are_linked = staging.link_into_archive(files, &copy, || self.check_room(machine).is_ok())?;
+        self.call(machine).await.map(|()| are_linked)
     }
 
     async fn withdraw(
@@ -177,6 +199,7 @@ impl Fleet for Arc<World> {
 
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
         self.call(machine).await?;
+        ensure!(!self.lost_reads.lock().is_some_and(|end| name.as_str().ends_with(end)), "the read was lost");
         read_limited(&name.in_archive(&self.archive_folder(machine)), max_bytes)
     }
 
