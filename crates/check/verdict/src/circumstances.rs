@@ -1,6 +1,6 @@
 //! The facts that decide whether the store is blamed for a violation or a failure.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use history::{Anomaly, NodeId, Time};
 use results::event_log::LoggedEvent;
@@ -17,6 +17,8 @@ pub struct Circumstances {
     pub journal: Journal,
     pub healed: Option<Time>,
     pub drained_without: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drained_at: BTreeMap<u64, Time>,
     pub hosts: Hosts,
     #[serde(default)]
     pub missed: Vec<results::StoreFailure>,
@@ -36,6 +38,7 @@ impl Circumstances {
             journal,
             healed,
             drained_without,
+            drained_at,
             hosts,
             missed,
             failed_first_start,
@@ -48,6 +51,7 @@ impl Circumstances {
         self.failed_first_start = self.failed_first_start.take().or(failed_first_start);
         self.hosts.add(hosts);
         self.unexcused.extend(unexcused);
+        self.drained_at.extend(drained_at);
         keep_longer(&mut self.missed, missed);
         keep_longer(&mut self.drained_without, drained_without);
         self.log.extend(missing_from(&self.log, log));
@@ -66,6 +70,7 @@ impl Circumstances {
             journal,
             healed,
             drained_without,
+            drained_at,
             hosts,
             missed,
             failed_first_start,
@@ -75,7 +80,8 @@ impl Circumstances {
         facts.ended_before_load &= load.is_none();
         (facts.load, facts.journal, facts.healed) = (load, journal, healed);
         (facts.drained_without, facts.hosts, facts.missed) = (drained_without, hosts, missed);
-        (facts.failed_first_start, facts.unexcused) = (failed_first_start, unexcused);
+        (facts.failed_first_start, facts.unexcused, facts.drained_at) =
+            (failed_first_start, unexcused, drained_at);
         facts.add_events(log);
     }
 
@@ -85,6 +91,7 @@ impl Circumstances {
             journal,
             healed,
             drained_without,
+            drained_at,
             hosts,
             missed,
             failed_first_start,
@@ -97,6 +104,7 @@ impl Circumstances {
             journal,
             healed,
             drained_without,
+            drained_at,
             hosts,
             missed,
             failed_first_start,
@@ -139,6 +147,12 @@ mod tests {
             own.add(other);
             assert_eq!(&own, sum);
         }
+    }
+
+    #[test]
+    fn an_early_drain_is_kept_with_the_loss_that_it_found() {
+        let drained = Circumstances { drained_at: [(7, Time(5))].into(), ..Default::default() };
+        assert_sum(drained.clone(), Circumstances::default(), &drained);
     }
 
     fn failing(failures: &[(&str, i64)]) -> Circumstances {

@@ -164,14 +164,16 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
 
 /// Leaves out the events, which are not in the coordination store.
 pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
-    let State { load, healed, drained_without, hosts, missed, failed_first_start, unexcused, .. } =
-        store.value(&STATE).await?.unwrap_or_default();
+    let State {
+        load, healed, drained_without, drained_at, hosts, missed, failed_first_start, unexcused, ..
+    } = store.value(&STATE).await?.unwrap_or_default();
     let journal = nemesis::read_journal(store).await?;
     Ok(Circumstances {
         load,
         journal,
         healed,
         drained_without,
+        drained_at,
         hosts,
         missed,
         failed_first_start,
