@@ -93,3 +93,11 @@ The five things that this entry first listed [have been tried](holding-the-rate.
 
 1. Merge the agent's many periodic checks into fewer wake-ups.
 2. Deal out the next round of final reads before the last has ended, so that a slow node always has work and holds up no other.
+
+## The questions for the next trial
+
+Only separate small machines show these. Each build gets the three nightly plans at once, on 75 machines and one etcd, with `82336646` beside it.
+
+1. How long do the final reads, the drain and the archive now take, and what is the rate with 2,000 workers?
+2. Do the correct stores pass on hosts that take a fifth of their time, and with a checker lost late?
+3. What do the controller's memory and etcd's load come to?

@@ -162,14 +162,16 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
 
 /// Leaves out the events, which are not in the coordination store, and the episodes before the one at the place `first`.
 pub(crate) async fn read_circumstances(store: &Coordinator, first: usize) -> Result<Circumstances> {
-    let State { load, healed, drained_without, hosts, missed, failed_first_start, unexcused, .. } =
-        State::load(store).await?;
+    let State {
+        load, healed, drained_without, drained_at, hosts, missed, failed_first_start, unexcused, ..
+    } = State::load(store).await?;
     let journal = nemesis::read_journal_from(store, first).await?;
     Ok(Circumstances {
         load,
         journal,
         healed,
         drained_without,
+        drained_at,
         hosts,
         missed,
         failed_first_start,
