@@ -230,14 +230,14 @@ async fn a_final_read_that_hangs_for_longer_than_the_loads_timeout_is_one_unbrok
     assert!(longest > Some(Duration::from_secs(29)), "{longest:?}");
 }
 
-/// Each stall is shorter than the limit of 3 s, and three of them are longer.
+/// Each stall is shorter than the limit of 3 s, and two of them are longer.
 #[tokio::test(start_paused = true)]
 async fn a_drain_goes_on_after_a_few_long_sweeps_that_stalls_have_left_unclean() {
     let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\ntimeout = '100ms'").await;
     let mut requests = 0;
     rig.store.state().delay = Some(Box::new(move |node| {
         requests += u64::from(node == NodeId(2));
-        if node == NodeId(2) && requests < 16 && requests % 4 != 0 { HOUR } else { Duration::ZERO }
+        if node == NodeId(2) && requests < 18 && requests % 6 != 0 { HOUR } else { Duration::ZERO }
     }));
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
 }
