@@ -87,6 +87,15 @@ Each load was 60 s, or 30 s for queues, and ran on to make up what its plan owed
 
 **The register runs show no gain of the driver's changes through that noise.** The queue's runs had much the same waits, and gained 14% from the driver and 5% more from the store.
 
+## The seeded bugs
+
+`faultline selftest --engine simulated --seeds 1` caught 59 of 61, and its 20 controls passed. The two others then ran on three seeds, which are too few to tell a loss from chance:
+
+| Bug | Caught before | Now |
+| --- | ---: | ---: |
+| `snapshot-in-two-files` | 2 | 1 |
+| `even-quorum` | 3 | 2. On seed 1 a group stopped serving, and the run was invalid |
+
 ## What stands in the way
 
 - **A slow recorder.** A commit waits for both of its two copies. In the runs with waits of 50 ms, the 99th percentile was 270 to 370 ms, which no queue covers. One recorder shares its core with the leading controller, which sent 8 to 16 MB a second. A third copy lets a commit leave out the slowest. Its one run had no slow recorder to compare with, so the plans keep two.
