@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use plan::{Engine, FaultKind};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::AsyncReadExt;
-use tokio::process::{Child, Command};
+use tokio::process::{Child, ChildStdout, Command};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -140,7 +140,7 @@ impl Runner {
         let mut stdout = run.stdout.take().expect("it is piped");
         let ended = async { tokio::try_join!(run.wait(), stdout.read_to_end(&mut printed)) };
         let Some((status, _)) = interrupted.run_until_cancelled(ended).await.transpose()? else {
-            end(&mut run).await?;
+            end(&mut run, stdout).await?;
             fs::remove_dir_all(&folder).ok();
             return Ok(None);
         };
@@ -172,8 +172,9 @@ impl Runner {
     }
 }
 
-/// The first signal cancels a run, and the second abandons it.
-async fn end(run: &mut Child) -> anyhow::Result<()> {
+/// The first signal cancels a run, and the second abandons it. A run can't exit until its result has been read.
+async fn end(run: &mut Child, mut stdout: ChildStdout) -> anyhow::Result<()> {
+    tokio::spawn(async move { tokio::io::copy(&mut stdout, &mut tokio::io::sink()).await });
     while let Some(pid) = run.id() {
         kill(Pid::from_raw(pid.cast_signed()), Signal::SIGTERM)?;
         timeout(SIGNAL_INTERVAL, run.wait()).await.ok().transpose()?;
@@ -244,5 +245,25 @@ impl Subject {
 
     pub fn is_control(&self) -> bool {
         self.bug == Self::CLEAN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_run_ends_although_its_result_is_larger_than_a_pipe() {
+        let script = "trap '' TERM; echo; exec head -c 1000000 /dev/zero";
+        let mut run = Command::new("sh")
+            .args(["-c", script])
+            .stdout(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let mut stdout = run.stdout.take().unwrap();
+        stdout.read_u8().await.unwrap();
+        timeout(Duration::from_secs(120), end(&mut run, stdout)).await.unwrap().unwrap();
+        assert!(run.wait().await.unwrap().success());
     }
 }
