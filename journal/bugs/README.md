@@ -1212,6 +1212,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [Y-704](Y-704-starved-probe-is-closed-at-its-timeout.md) | Fixed in part | On a starved host, a built-in adapter missed a stale reply that came after its timeout |
 | [Y-711](Y-711-no-worker-left-at-a-slow-limits-end.md) | Fixed | No worker is left to probe at the end of a slow limit |
 | [Y-712](Y-712-stopped-adapter-found-too-late.md) | Fixed | An adapter that the host has stopped is taken to hang |
+| [Y-713](Y-713-selftest-hangs-at-ctrl-c.md) | Fixed | `selftest` could hang after Ctrl-C |
 | [Fetch called a silent keepers file lost](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |
 | [Trimmed copy taken for whole](trimmed-copy-taken-for-whole.md) | Fixed | A trimmed copy was taken for a whole one when one read was lost |
 | [Verdict showed a failure with one copy](verdict-showed-a-failure-with-one-copy.md) | Fixed in part | The verdict showed a violation that only one machine had |

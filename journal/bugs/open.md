@@ -15,23 +15,9 @@ That commit had five known wrong passes and one false blame.
 | [Y-401](Y-401-gate-lost-with-etcd.md), `fleet attach --allow-known` after etcd is rebuilt | Fixed |
 | [L-4](L-4-unemulated-file-after-a-fault.md), a file that is optional at first and needed later | Open |
 
-## Reproduced
-
-Independent testers showed these at `82336646`, and no fix has been tried.
-
-| Id | What happens |
-| --- | --- |
-| X-103 | An early drain gives a message up, the store then delivers it, and the run is killed. `check` lists a lost write (`verdict/src/rules/restored.rs`). |
-| X-104 | A run withdrew its violations for a kill by the host. If the nemesis's event stream is later cut short, `check` lists them. |
-| X-213 | A store that is ready but read-only after a crash in its first start is `invalid`, and not a store failure. |
-| X-601, X-603, X-607 | A store that fails on thousands of keys takes 5 to 6 GiB in each role, and there is no result. `check` and the verifier bound their rounds by counts, and not by bytes. |
-| X-602, X-604 | A duplicate on a long FIFO queue is only `unknown`. A few very slow requests make the live check of a hot register fall behind for good. |
-| X-605, X-606 | A violation that was announced and withdrawn is missing from the result, and some losses are not counted as losses. |
-| X-812, X-814 to X-817 | In 90 minutes at full size: the final reads took 14 minutes and the drain gave up after 12, the pace of faults fell to a fifth unreported, the controller grew by 1.5 MiB a minute, and three runs kept a core of etcd busy. The drain and the limits have changed since, and were not run at that size again. |
-
 ## Suspected
 
-The rest come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
+These come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
 
 ## A correct store blamed
 
@@ -44,14 +30,13 @@ The rest come from reading the code and the documents, or were seen once. Each i
 | Id | What may happen |
 | --- | --- |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. One was probably M-700. The other, a long wait for readiness just after etcd had stalled, is not traced. Neither recurred in [19 runs](../full-fleet.md). |
-| J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. With [probes](../probes.md), seeds 1 to 8 all passed, which is too few runs to rule it out. |
 | J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
 | J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
-| J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
+| J-86 = W-87 | Beside [what is left of that bug](J-86-long-key-under-suspect-clocks.md), a key that is stale by under 0.2 s can be `unknown` after one clock contradiction. A tangled history at snapshot isolation can time out, legal or not. |
 | J-88 | A Jepsen set, counter or bank file is held in memory whole. So is an export to Jepsen's format if a suspect clock went 65 s without an exchange, and in the verifier a register whose excerpt excuses its witness. A night's data could exhaust memory. |
 | J-89 | A run is not archived over a link under 0.53 MB/s, with over about 400,000 files, if two slow machines in a row fail, or if its only copy of a file is damaged. Fetches can exit with 70 for good once a keeper or a disk is gone. |
 | J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
@@ -79,15 +64,19 @@ The rest come from reading the code and the documents, or were seen once. Each i
 | J-107 | Of real kernels before 6.15, only 6.1 has been tried, and only for exits. There `a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it` fails for a node with no port, which no plan has. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
-| W-93 | A lost write that is soon overwritten is called a stale read. The report stops reading after 500 million of a night's 860. |
+| W-93 | A lost write that is soon overwritten is called a stale read. |
 | W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
 
 ## Leads with no id
 
-Independent testers had no time for these.
+Independent testers and developers had no time for these.
 
+- One run in ten of [Y-602](Y-602-another-nodes-wait-explains-a-hang.md)'s script passed with no repeat. A driver's stall may have extended the limit for readiness, since a refusal that a yes follows is logged only under `objectives.recovery`.
+- One register at 40,000 op/s was `invalid` in 2 runs of 4, with "no cas swapped". Each expected value is probably stale by the time that its start is recorded.
+- A queue with over 64 MiB of damaged messages and a known `corrupt-value` may get a further `lost-write` that is not real.
+- After the reference store's leaders began to send in rounds, three simulated seeds caught `snapshot-in-two-files` once where they had twice, and `even-quorum` twice where they had three times. That may be chance.
+- A log's final reads went at 1,400 a second (KN-61), and a group model's temporary files grow by 20 to 54 bytes an operation (KN-60).
 - On four overloaded cores, `nats-log.toml` with seed 85 got a `store-failure`, "stream k7-2: no leader yet", after a power loss. It passed at a lower rate. That may be a false blame by the slowed limits.
-- With over 90% of the CPU time taken, a built-in adapter did not judge a stale reply that came 0.5 s after its timeout, and that run passed (`as_root_a_built_in_adapter_reads_a_stale_value_after_the_timeout`, once).
 - On two starved cores an agent was unreachable for 100 s, and one undisturbed run was `incomplete` for want of recorders. A correct store that needs 2 s of CPU time within a limit of 3 s was `invalid` in 3 of 3.
 - A store that spins in 32 processes on one starved core is only `invalid`. By reading, children that nobody waits for count as neighbours, so a store could starve itself.
 - A script with more `follower` roles than there are followers killed the leader and passed, once.
