@@ -142,7 +142,9 @@ fn as_root_a_key_keeps_waiting_while_its_driver_misses_a_poll() {
     // No fixed time is too late on a starved machine. The final reads must find nothing wrong.
     run.await_progress("final reads");
     std::fs::write(run.process("n1").path("root/data/return"), "").unwrap();
-    run.finish().assert_because(StoreFailure, &["of k0 succeeded"]);
+    let outcome = run.finish();
+    outcome.assert_because(StoreFailure, &["of k0 succeeded"]);
+    assert_eq!(outcome.result.run_verdict.keys().unknown, 0, "a final read failed");
 }
 
 #[test]

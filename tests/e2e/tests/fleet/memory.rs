@@ -4,12 +4,12 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use agent::archive::Archived;
-use coordination::backend::Span;
+use coordination::backend::{QUIET_LIMIT, Span, Waited};
 use coordination::{Access, Key, Machine, RunId};
 use futures::future::{join_all, try_join_all};
 use rpc::Link;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Fleet, write};
 
@@ -82,14 +82,20 @@ async fn a_teams_deposits_wait_once_their_buffers_have_reached_its_quota() {
 async fn a_watch_does_not_hold_the_values_that_changed() {
     let fleet = Fleet::up(1, 1);
     let blue = fleet.access("team-blue").team().unwrap();
-    let (key, value) = (Key::new("large"), "x".repeat(1_000_000));
-    let (backend, all) = (blue.backend(), Span::Prefix("/faultline/teams/blue/".into()));
-    let start = backend.read(&all).await.unwrap().revision;
-    for _ in 0..50 {
-        blue.put(&key, &value).await.unwrap();
-    }
+    let (name, value) = ("k".repeat(100), "x".repeat(1_000_000));
+    // Each span has a stream of its own, and all cover the key.
+    let spans =
+        Vec::from_iter((0..100).map(|end| Span::Prefix(format!("/faultline/teams/blue/{}", &name[..end]))));
+    let backend = blue.backend();
+    let start = backend.read(&spans[0]).await.unwrap().revision;
     let before = peak_mib_of_m1(&fleet);
-    try_join_all((0..8).map(|_| backend.await_change(&all, start))).await.unwrap();
+    let change = async {
+        sleep(QUIET_LIMIT / 3).await;
+        blue.put(&Key::new(&name), &value).await.unwrap();
+    };
+    let (waits, ()) =
+        tokio::join!(try_join_all(spans.iter().map(|span| backend.await_change(span, start))), change);
+    assert!(waits.unwrap().iter().all(|waited| *waited == Waited::MayHaveChanged));
     let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 40, "{grown} MiB");
 }
