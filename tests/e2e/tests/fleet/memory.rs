@@ -82,7 +82,7 @@ async fn a_teams_deposits_wait_once_their_buffers_have_reached_its_quota() {
 async fn a_watch_does_not_hold_the_values_that_changed() {
     let fleet = Fleet::up(1, 1);
     let blue = fleet.access("team-blue").team().unwrap();
-    let (name, value) = ("k".repeat(100), "x".repeat(1_000_000));
+    let (name, value) = (&*"k".repeat(100).leak(), "x".repeat(1_000_000));
     // Each span has a stream of its own, and all cover the key.
     let spans =
         Vec::from_iter((0..100).map(|end| Span::Prefix(format!("/faultline/teams/blue/{}", &name[..end]))));
@@ -91,7 +91,7 @@ async fn a_watch_does_not_hold_the_values_that_changed() {
     let before = peak_mib_of_m1(&fleet);
     let change = async {
         sleep(QUIET_LIMIT / 3).await;
-        blue.put(&Key::new(&name), &value).await.unwrap();
+        blue.put(&Key::new(name), &value).await.unwrap();
     };
     let (waits, ()) =
         tokio::join!(try_join_all(spans.iter().map(|span| backend.await_change(span, start))), change);
