@@ -44,6 +44,7 @@ use self::services::Services;
 use self::silence::{Silence, What};
 pub use self::slews::slew_at;
 use self::windows::{End, Owes, Window, Windows};
+use crate::rules::clients;
 use crate::{Facts, Obligation, Reason, ServiceAnswers, Wait, known};
 pub(crate) use results::spans::Spans;
 
@@ -251,7 +252,8 @@ impl Judge<'_> {
                 self.found.missed.push(wording::failure(self.facts, what, &nodes, during))
             }
             Answer::Inconclusive(doubt) => {
-                let why = wording::doubt(self.facts, what, &nodes, first.during.from, doubt);
+                let mut why = wording::doubt(self.facts, what, &nodes, first.during.from, doubt);
+                why.extend(clients::doubt(self.facts, first.during).map(|it| format!(". Meanwhile {it}")));
                 match doubt {
                     Doubt::NotAwaited => self.not_awaited.push(self.facts.lacks(why)),
                     _ => self.found.inconclusive.push(Reason::suspicion(why)),

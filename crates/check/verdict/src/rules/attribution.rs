@@ -151,7 +151,9 @@ pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
 
 /// Why a missed limit is not attributed to the store, if it is not.
 pub(crate) fn doubt_of_miss(facts: &Facts, excuses: &[Excuse], miss: &StoreFailure) -> Option<String> {
-    excuse_for_silence(facts, excuses, miss).or_else(|| clients::doubt(facts, miss))
+    let of_clients =
+        || clients::doubt(facts, miss.during).filter(|_| miss.kind == StoreFailureKind::NoRecovery);
+    excuse_for_silence(facts, excuses, miss).or_else(of_clients)
 }
 
 /// One whole limit with no excuse is enough for blame, so only the last of a longer wait matters.

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use history::Interval;
 use record::UnrecordedValue;
 use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
-use results::{StoreFailure, StoreFailureKind};
 
 use crate::{Analysis, Facts};
 
@@ -95,11 +94,10 @@ pub(crate) fn misplaced_value(facts: &Facts, analysis: &Analysis) -> Option<Stri
 
 /// The failure of a client that may explain why the store was not seen to serve. A client that worked throughout the
 /// second half of the wait would have seen that.
-pub(crate) fn doubt(facts: &Facts, failure: &StoreFailure) -> Option<String> {
-    let wait = failure.during;
+pub(crate) fn doubt(facts: &Facts, wait: Interval) -> Option<String> {
     let middle = wait.from + wait.until.since(wait.from) / 2;
     let is_within = |own: Interval| own.until.0 >= middle.0 && own.from.0 <= wait.until.0;
     replies(facts)
-        .filter(|(_, own, _)| failure.kind == StoreFailureKind::NoRecovery && is_within(*own))
+        .filter(|(_, own, _)| is_within(*own))
         .find_map(|(driver, _, event)| Some(format!("in {driver}, {}", event.client_failure()?)))
 }

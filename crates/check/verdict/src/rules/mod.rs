@@ -4,7 +4,7 @@
 //! asks for evidence that the plan was carried out, and gives a reason against a pass if there is none.
 
 mod attribution;
-mod clients;
+pub(crate) mod clients;
 mod hangs;
 pub(crate) mod hidden_messages;
 pub(crate) mod masked_losses;
