@@ -9,12 +9,13 @@ use verdict::{RESULT_FILE, RunDir, RunResult, Verdict};
 
 use super::fetch::{MACHINES_TRIED, is_unsealed};
 use super::manifest::MAX_FETCHED_MANIFEST_BYTES;
-use super::{ATTEMPT_PREFIX, Archive, Archived, MANIFEST};
+use super::{ATTEMPT_PREFIX, Archive, Archived, MANIFEST, TRIMMED};
 use crate::RelativePath;
 
 /// Whether a file of a run's part of the archive is one that [`Archive::read_result`] reads.
 pub(crate) fn is_needed_for_result(path: &RelativePath) -> bool {
-    let is_needed = |name| [MANIFEST, RESULT_FILE].contains(&name) || RunDir::FACT_FILES.contains(&name);
+    let is_needed =
+        |name| [MANIFEST, TRIMMED, RESULT_FILE].contains(&name) || RunDir::FACT_FILES.contains(&name);
     match Vec::from_iter(path.parts())[..] {
         [name] => is_needed(name),
         [attempt, name] => attempt.starts_with(ATTEMPT_PREFIX) && is_needed(name),
