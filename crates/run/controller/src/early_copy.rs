@@ -15,19 +15,17 @@ use agent::archive::{Draft, Staging};
 use agent::{Agent, Layout, RelativePath, WORK};
 use anyhow::{Context, Result, ensure};
 use blake3::Hash;
-use coordination::{Role, RoleContext, RoleKind};
+use coordination::{Coordinator, Role, RoleContext, RoleKind};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use live_check::{ANALYSIS_FILE, EVIDENCE_FILE};
 use record::{Manifest, Record, Sealed};
 use recorder::{ChunkId, ChunkStore, Collector};
-use results::Phase;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
-use crate::run::STATE;
 use crate::{Mode, RunSpec};
 
 const INTERVAL: Duration = Duration::from_secs(10);
@@ -74,7 +72,10 @@ impl EarlyCopy {
     }
 
     /// Follows the record and the evidence, if the run is a fleet's. Never returns.
-    pub async fn keep_up(&self) -> Infallible {
+    pub async fn keep_up(
+        &self,
+        announce_saving: impl AsyncFnOnce(&Coordinator, &Notify) -> Infallible,
+    ) -> Infallible {
         let store = &self.context.store;
         let is_local =
             async || RunSpec::load(store).await.is_ok_and(|it| it.is_some_and(|it| it.mode == Mode::Local));
@@ -93,16 +94,6 @@ impl EarlyCopy {
         };
         // The checkers have concluded by then, and the standby has only seconds to finish its copy.
         let saving = Notify::new();
-        let phases = async {
-            let mut states = store.watch(&STATE);
-            loop {
-                match states.next().await {
-                    Ok(Some(state)) if state.value.phase == Phase::Saving => saving.notify_one(),
-                    Ok(_) => {}
-                    Err(_) => sleep(INTERVAL).await,
-                }
-            }
-        };
         let evidence = async {
             loop {
                 timeout(INTERVAL, saving.notified()).await.ok();
@@ -113,7 +104,7 @@ impl EarlyCopy {
         };
         tokio::select! {
             never = record => never,
-            never = phases => never,
+            never = announce_saving(store, &saving) => never,
             never = evidence => never,
         }
     }

@@ -112,7 +112,7 @@ async fn lead_or_stand_by(context: RoleContext) -> Result<()> {
         Err(error) = clock_sync::hand_over_time(&context) => Err(error),
         never = segments::keep_copies(&context) => match never {},
         never = live_check::copy_checkpoints(&context) => match never {},
-        never = Box::pin(early_copy.keep_up()) => match never {},
+        never = Box::pin(early_copy.keep_up(stored_state::announce_saving)) => match never {},
     }
 }
 

@@ -260,6 +260,11 @@ impl Run {
         self.state.borrow().load
     }
 
+    /// The time since the load began.
+    pub(crate) fn loaded(&self) -> Duration {
+        self.now().zip(self.load_so_far()).map(|(now, load)| now.since(load.start)).unwrap_or_default()
+    }
+
     /// Returns once the state is as `wanted`.
     pub async fn until(&self, wanted: impl FnMut(&State) -> bool) {
         self.state.subscribe().wait_for(wanted).await.expect("we are the sender");

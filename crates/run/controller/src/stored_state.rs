@@ -3,14 +3,34 @@
 //! The problems of a large fleet's machines would not fit in that, and all would be rewritten with every change. So each
 //! machine's have a key of their own.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use anyhow::Result;
 use coordination::{Coordinator, Dir, Transaction};
+use results::Phase;
+use tokio::sync::Notify;
+use tokio::time::sleep;
 use verdict::HostProblem;
 
 use crate::run::{STATE, State};
 
 /// By machine.
 pub(crate) const HOST_PROBLEMS: Dir<Vec<HostProblem>> = Dir::new("host-problems");
+
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// Notifies of each state in which the run is saving. Never returns.
+pub(crate) async fn announce_saving(store: &Coordinator, saving: &Notify) -> Infallible {
+    let mut states = store.watch(&STATE);
+    loop {
+        match states.next().await {
+            Ok(Some(state)) if state.value.phase == Phase::Saving => saving.notify_one(),
+            Ok(_) => {}
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
 
 impl State {
     /// The problems are read last, so they are complete up to each machine's last check.

@@ -9,8 +9,6 @@ use anyhow::Result;
 use results::event_log::{EventLog, LoggedEvent};
 use tokio::time::{Instant, timeout};
 
-use crate::run::Run;
-
 /// Reads are on average at least this share of the load so far apart. Their cost grows as that does, so they take a fixed
 /// share of the time.
 const READS_A_LOAD: u32 = 240;
@@ -32,13 +30,6 @@ impl WholeReads {
         let is_admitted = paid_until <= now + interval * BURST;
         self.paid_until = is_admitted.then_some(paid_until).or(self.paid_until);
         is_admitted
-    }
-}
-
-impl Run {
-    /// The time since the load began.
-    pub(crate) fn loaded(&self) -> Duration {
-        self.now().zip(self.load_so_far()).map(|(now, load)| now.since(load.start)).unwrap_or_default()
     }
 }
 
