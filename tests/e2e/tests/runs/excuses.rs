@@ -23,9 +23,11 @@ fn a_message_lost_at_a_failover_is_found_although_the_only_queue_has_unknown_deq
     assert!(outcome.verify());
 }
 
+/// Simulated, since a starved host stretches the timeout beyond the pause, which then leaves no unknown dequeue.
 #[test]
 fn a_fifo_queue_does_not_pass_if_every_loss_would_have_had_an_excuse() {
-    let outcome = Setup::new(&ONE_QUEUE.replace("keys = 1", "keys = 1, audit_queues = 0")).finish();
+    let outcome =
+        Setup::new(&ONE_QUEUE.replace("keys = 1", "keys = 1, audit_queues = 0")).simulated().finish();
     outcome.assert_verdict(Verdict::Invalid);
     let reasons = outcome.result.run_verdict.reasons();
     assert!(reasons.iter().any(|reason| reason.why.contains("lost to a kill")), "{reasons:#?}");

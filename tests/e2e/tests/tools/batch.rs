@@ -54,13 +54,14 @@ fn an_interrupt_ends_the_batch_and_what_was_left_out_is_not_green() {
     assert_eq!(user_dir.read(&["junit", "all/junit.xml"])["p #3"][0][0], "Error");
 }
 
+/// Simulated, since a starved host extends the load, and four workers can't earn a pass of a longer one at this rate.
 #[test]
 fn the_summaries_say_at_what_rate_each_run_passed() {
     let mut plan: toml::Table = SMALL_PLAN.parse().unwrap();
     let load: toml::Table = "rate = 30000\nworkers = 4\nmin_rate = 0.0".parse().unwrap();
     plan["workload"].as_table_mut().unwrap().extend(load);
     let user_dir = UserDir::with("p.toml", &plan.to_string());
-    user_dir.run("faultline run p.toml --seeds 2 --duration 3s --out all", 0);
+    user_dir.run("faultline run p.toml --engine simulated --seeds 2 --duration 3s --out all", 0);
     for name in ["summary.md", "junit.xml", "index.html"] {
         let text = std::fs::read_to_string(user_dir.path(&format!("all/{name}"))).unwrap();
         assert!(text.contains("30,000 op/s"), "{name}");
