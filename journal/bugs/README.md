@@ -1213,6 +1213,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [Y-711](Y-711-no-worker-left-at-a-slow-limits-end.md) | Fixed | No worker is left to probe at the end of a slow limit |
 | [Y-712](Y-712-stopped-adapter-found-too-late.md) | Fixed | An adapter that the host has stopped is taken to hang |
 | [Y-713](Y-713-selftest-hangs-at-ctrl-c.md) | Fixed | `selftest` could hang after Ctrl-C |
+| [Y-714](Y-714-damaged-replies-left-out-of-a-search.md) | Fixed | A key counted as fully searched although some of its replies were left out |
 | [Fetch called a silent keepers file lost](fetch-called-a-silent-keepers-file-lost.md) | Fixed | A fetch called a file lost that a silent keeper had |
 | [Trimmed copy taken for whole](trimmed-copy-taken-for-whole.md) | Fixed | A trimmed copy was taken for a whole one when one read was lost |
 | [Verdict showed a failure with one copy](verdict-showed-a-failure-with-one-copy.md) | Fixed in part | The verdict showed a violation that only one machine had |

@@ -73,7 +73,9 @@ Independent testers and developers had no time for these.
 
 - One run in ten of [Y-602](Y-602-another-nodes-wait-explains-a-hang.md)'s script passed with no repeat. A driver's stall may have extended the limit for readiness, since a refusal that a yes follows is logged only under `objectives.recovery`.
 - One register at 40,000 op/s was `invalid` in 2 runs of 4, with "no cas swapped". Each expected value is probably stale by the time that its start is recorded.
-- A queue with over 64 MiB of damaged messages and a known `corrupt-value` may get a further `lost-write` that is not real.
+- By reading, a queue's real loss is not kept beside the record if an early drain's loss of that queue was kept first (`covers` in `live-check/src/confirmed.rs`). If the first message then comes and the record is damaged, no violation is listed.
+- By reading, a record with a gap withdraws an early drain's loss whose message was acknowledged within one skew bound of that drain (`owes_from_before`).
+- By reading, the final reads' growing timeouts ignore `ready.heal`. A node that drops requests and recovers late in a limit of 10 s may next be asked after it, and the run is then `invalid`. One long wait for the record also lengthens a node's timeouts for good (`driver/src/engine/final_timeouts.rs`).
 - After the reference store's leaders began to send in rounds, three simulated seeds caught `snapshot-in-two-files` once where they had twice, and `even-quorum` twice where they had three times. That may be chance.
 - A log's final reads went at 1,400 a second (KN-61), and a group model's temporary files grow by 20 to 54 bytes an operation (KN-60).
 - On four overloaded cores, `nats-log.toml` with seed 85 got a `store-failure`, "stream k7-2: no leader yet", after a power loss. It passed at a lower rate. That may be a false blame by the slowed limits.

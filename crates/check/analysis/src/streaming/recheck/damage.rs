@@ -9,9 +9,14 @@ use rustc_hash::FxHashMap;
 
 const MAX_BYTES_A_KEY: usize = 64 << 20;
 
-/// The bytes of the damaged replies that have been kept, by the name of the key.
+/// By the name of the key.
 #[derive(Default)]
-pub(super) struct Damage(FxHashMap<String, usize>);
+pub(super) struct Damage {
+    /// The bytes of the damaged replies that have been kept.
+    kept: FxHashMap<String, usize>,
+    /// How many have not. A search of such a key has not seen all that it did.
+    pub left_out: FxHashMap<String, i64>,
+}
 
 impl Damage {
     /// What to keep of an operation.
@@ -21,11 +26,12 @@ impl Damage {
         if !only_reads || !checker::seen(&op).iter().any(|value| matches!(value, Value::Text(_))) {
             return Some(op);
         }
-        let kept = self.0.entry(name.to_owned()).or_default();
+        let kept = self.kept.entry(name.to_owned()).or_default();
         if *kept < MAX_BYTES_A_KEY {
             *kept += op.footprint();
             return Some(op);
         }
+        *self.left_out.entry(name.to_owned()).or_default() += 1;
         (op.call == Call::Dequeue).then_some(Op { outcome: Outcome::Unknown, ..op })
     }
 }

@@ -492,8 +492,18 @@ fn gather(
     any: bool,
     until: Moment,
     record: &impl Lookup,
-    mut item: impl FnMut(&Timed) -> Option<(String, Op)>,
+    item: impl FnMut(&Timed) -> Option<(String, Op)>,
 ) -> Result<Groups<Op>> {
+    Ok(gather_with_damage(any, until, record, item)?.0)
+}
+
+/// As [`gather`], and says what was left out.
+fn gather_with_damage(
+    any: bool,
+    until: Moment,
+    record: &impl Lookup,
+    mut item: impl FnMut(&Timed) -> Option<(String, Op)>,
+) -> Result<(Groups<Op>, damage::Damage)> {
     let (mut groups, mut damage) = (Groups::new(MEMORY), damage::Damage::default());
     if any {
         record.scan(until, &mut |timed| {
@@ -501,7 +511,7 @@ fn gather(
             damage.admit(&name, op).map_or(Ok(()), |op| groups.add(&name, &op))
         })?;
     }
-    Ok(groups)
+    Ok((groups, damage))
 }
 
 /// The key of a name such as `k7`, or `k7/2` for one part of it.

@@ -22,7 +22,7 @@ use verifier::Excerpt;
 
 use self::search::{Further, Search};
 use self::windows::{WINDOW, Windows};
-use super::{Ending, Lookup, UnresolvedKey, gather, losses, number, parts, second_pass};
+use super::{Ending, Lookup, UnresolvedKey, gather_with_damage, losses, number, parts, second_pass};
 use crate::KeyVerdict;
 use crate::streaming::StoredVerdict;
 
@@ -97,7 +97,7 @@ fn search_whole(
     keys: &Subjects,
     record: &impl Lookup,
 ) -> Result<FxHashMap<u64, Further>> {
-    let histories = gather(!keys.is_empty(), Moment::NEVER, record, |timed| {
+    let (histories, damage) = gather_with_damage(!keys.is_empty(), Moment::NEVER, record, |timed| {
         let part = parts::part_of(check_config, keys.get(&timed.key)?.operations, &timed.op);
         Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
     })?;
@@ -116,6 +116,11 @@ fn search_whole(
         let of_key = found.entry(key).or_default();
         of_key.0.merge(further);
         of_key.1 += unexplained_losses;
+    }
+    for (name, replies) in damage.left_out {
+        let of_key = found.entry(number(&name)).or_default();
+        of_key.0.is_partial = true;
+        of_key.1 -= replies;
     }
     let without_damage = |(key, (mut further, unexplained_losses)): (u64, (Further, i64))| {
         if check_config.model.properties().redelivers && unexplained_losses <= 0 {
