@@ -108,6 +108,8 @@ impl Run {
         let whole = answered.into_iter().map(async |name| self.has_own_folder(&name).await.then_some(name));
         let gathered: Vec<_> = join_all(whole).await.into_iter().flatten().collect();
         let mut absent = self.run_spec.machine_names();
+        let spares = self.machines.layout().places.into_iter().map(|place| place.machine.name);
+        absent.extend(Vec::from_iter(spares.filter(|name| !absent.contains(name))));
         absent.retain(|name| *name != self.context.machine && !gathered.contains(name));
         self.world.archive(&absent, disk_needed(&self.run_spec.plan, Mode::Fleet, false)).await
     }
