@@ -126,10 +126,10 @@ fn a_key_with_thousands_of_damaged_replies_is_not_held_whole() {
 #[test]
 fn a_key_whose_damaged_replies_were_left_out_is_not_fully_searched_and_has_lost_no_more() {
     let _turn = TURN.lock();
-    let damaged = |seq: i64| Reply::Saw(Some(format!("{seq}{}", "x".repeat(1 << 20)).as_str().into()));
-    let enqueues = (0..80).map(|seq| (0, Call::Enqueue(Value::Int(seq)), Reply::Done));
+    let damaged = |seq: i64| Reply::Saw(Some(format!("{seq}{}", "x".repeat(128 << 10)).as_str().into()));
+    let enqueues = (0..600).map(|seq| (0, Call::Enqueue(Value::Int(seq)), Reply::Done));
     let folder = tempfile::tempdir().unwrap();
-    save(folder.path(), enqueues.chain((0..80).map(|seq| (0, Call::Dequeue, damaged(seq)))));
+    save(folder.path(), enqueues.chain((0..600).map(|seq| (0, Call::Dequeue, damaged(seq)))));
     let config = CheckConfig { searches_violated_keys: true, ..config(Model::AtLeastOnceQueue) };
     let questions = Questions { drained: true, ..Questions::default() };
     let tally = check_record(&Record::open(folder.path()).unwrap(), &config, &questions, None).unwrap().tally;
