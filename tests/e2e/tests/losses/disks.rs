@@ -65,8 +65,9 @@ async fn start(mebibytes: u32, variables: &[&str]) -> (Run, HostDisk) {
 fn assert_blames_a_machine(run: &mut Run, result: &RunResult, cause: &str) {
     let run_verdict = &result.run_verdict;
     assert_eq!(run_verdict.verdict(), Verdict::Invalid, "{:#?}", run_verdict.reasons());
-    // A host's problem comes after the reason that it explains.
-    let of_host = run_verdict.reasons().iter().skip(1).find(|reason| reason.why.starts_with("machine m"));
+    // A host's problem comes after the reasons that it explains, among which may be several lost nodes.
+    let is_of_host = |why: &str| why.starts_with("machine m") && !why.contains("lost the init process");
+    let of_host = run_verdict.reasons().iter().skip(1).find(|reason| is_of_host(&reason.why));
     assert!(of_host.is_some_and(|reason| reason.why.contains(cause)), "{:#?}", run_verdict.reasons());
     assert_eq!((run_verdict.violations(), &result.store_failures[..]), (&[][..], &[][..]));
     run.assert_checks_again_as(Verdict::Invalid);
