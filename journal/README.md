@@ -163,7 +163,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and 24 at once |
 | [Holding the rate under faults](holding-the-rate.md) | An operation takes its worker once its start is durable, and probes and rereads have shares of the rate |
 | [A fleet full of nightly runs](full-fleet.md) | The three nightly plans on 487 machines, while machines fail |
-| [Where the nightly plan's time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and the final reads wait for the slowest node |
+| [Where the nightly plans' time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and a result is fetched under two minutes after a load of twenty |
 | [Holding the rate with 2,000 workers](two-thousand-workers.md) | No worker waits for the record, and a slow commit is no silence of a node |
 | [The pace of the final reads and the drain](ending.md) | Each driver and each node goes at its own pace |
 | [Archiving a night while it runs](early-archive.md) | Both controllers stage a copy, and their machines keep the archive |
