@@ -1,6 +1,6 @@
 # X-815 The final reads and the drain all waited for the slowest node
 
-Status: open, in part. The causes that reading found are fixed, and the goal has not been measured at full size.
+Status: open, in part. After 20 minutes of load the phase [now takes 72 to 83 s](../where-the-time-goes.md#the-table). A night's has not been timed.
 
 - **Found by** an independent tester, with 90 minutes of the nightly plans on 25 one-core machines. The final reads took 14 minutes and the FIFO drain 12, against a goal of 5 for a load four times as long.
 - **Causes, fix and measurements.** See [the journal](../ending.md).

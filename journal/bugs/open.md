@@ -77,6 +77,8 @@ Independent testers and developers had no time for these.
 - By reading, a record with a gap withdraws an early drain's loss whose message was acknowledged within one skew bound of that drain (`owes_from_before`).
 - By reading, the final reads' growing timeouts ignore `ready.heal`. A node that drops requests and recovers late in a limit of 10 s may next be asked after it, and the run is then `invalid`. One long wait for the record also lengthens a node's timeouts for good (`driver/src/engine/final_timeouts.rs`).
 - After the reference store's leaders began to send in rounds, three simulated seeds caught `snapshot-in-two-files` once where they had twice, and `even-quorum` twice where they had three times. That may be chance.
+- In [the last trial](../where-the-time-goes.md#what-the-runs-showed), an at-least-once run had a quarter fewer faults than before, and a command said that the coordination store did not answer while etcd was healthy.
+- Two nodes' disk daemons ended with "Cannot allocate memory" when the disk under their images failed. The run was rightly `invalid`, and that error's origin is not known.
 - A log's final reads went at 1,400 a second (KN-61), and a group model's temporary files grow by 20 to 54 bytes an operation (KN-60).
 - On four overloaded cores, `nats-log.toml` with seed 85 got a `store-failure`, "stream k7-2: no leader yet", after a power loss. It passed at a lower rate. That may be a false blame by the slowed limits.
 - On two starved cores an agent was unreachable for 100 s, and one undisturbed run was `incomplete` for want of recorders. A correct store that needs 2 s of CPU time within a limit of 3 s was `invalid` in 3 of 3.
