@@ -1,7 +1,7 @@
 //! The disks under the store's nodes fill up or fail, while the tester's own stay sound.
 
 use e2e::{HostDisk, eventually};
-use verdict::{RunResult, Verdict};
+use verdict::{Reason, RunResult, Verdict};
 
 use crate::rack::{AGENTS, Rack};
 use crate::run::{Run, Subject};
@@ -65,9 +65,10 @@ async fn start(mebibytes: u32, variables: &[&str]) -> (Run, HostDisk) {
 fn assert_blames_a_machine(run: &mut Run, result: &RunResult, cause: &str) {
     let run_verdict = &result.run_verdict;
     assert_eq!(run_verdict.verdict(), Verdict::Invalid, "{:#?}", run_verdict.reasons());
-    // A host's problem comes after the reasons that it explains, among which may be several lost nodes.
-    let is_of_host = |why: &str| why.starts_with("machine m") && !why.contains("lost the init process");
-    let of_host = run_verdict.reasons().iter().skip(1).find(|reason| is_of_host(&reason.why));
+    // The hosts' problems come last, after the reasons that they explain. Those may name machines too.
+    let names_a_machine = |reason: &&Reason| reason.why.starts_with("machine m");
+    let from_the_end = run_verdict.reasons().iter().skip(1).rev().skip_while(|it| !names_a_machine(it));
+    let of_host = from_the_end.take_while(names_a_machine).last();
     assert!(of_host.is_some_and(|reason| reason.why.contains(cause)), "{:#?}", run_verdict.reasons());
     assert_eq!((run_verdict.violations(), &result.store_failures[..]), (&[][..], &[][..]));
     run.assert_checks_again_as(Verdict::Invalid);
